@@ -9,8 +9,8 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 )
 
-// KeyExistsError reports an Insert of a key that exists.
-type KeyExistsError struct{ Key []byte }
+// KeyExistsError reports an Insert of a key that exists. Value is that of the Insert.
+type KeyExistsError struct{ Key, Value []byte }
 
 func (e *KeyExistsError) Error() string { return "key already exists" }
 

@@ -142,7 +142,11 @@ func (f *flush) prepareAll(ctx context.Context, pending []*writeRequest) (misrou
 		pending = slices.Insert(pending[1:], 0, parts...)
 		if request.needsRerouting() {
 			misrouted = append(misrouted, request)
-		} else if request.outcome.Code == storepb.Code_CODE_DUPLICATE_KEY && !f.statement.IsPlainInsert {
+		} else if request.outcome.Code == storepb.Code_CODE_DUPLICATE_KEY && f.statement.IsPlainInsert {
+			if err := f.convertOutcome(f.findFirstDuplicate(request, pending)); err != nil {
+				return nil, err
+			}
+		} else if request.outcome.Code == storepb.Code_CODE_DUPLICATE_KEY {
 			// A conflict on another key would show that the duplicate was derived from an outdated row.
 			duplicates = append(duplicates, request)
 		} else if err := f.convertOutcome(request); err != nil {
@@ -153,7 +157,7 @@ func (f *flush) prepareAll(ctx context.Context, pending []*writeRequest) (misrou
 		}
 	}
 	if len(duplicates) > 0 {
-		return misrouted, f.convertOutcome(duplicates[0])
+		return misrouted, f.convertOutcome(f.findFirstDuplicate(duplicates[0], duplicates))
 	}
 	return misrouted, nil
 }

@@ -42,6 +42,25 @@ func (r *writeRequest) splitAtBlockedKey() *writeRequest {
 	return &writeRequest{groupID: r.groupID, routeVersion: r.routeVersion, writes: second}
 }
 
+func (r *writeRequest) findValue(key []byte) []byte {
+	for write, rest, err := storepb.NextWrite(r.writes); err == nil; write, rest, err = storepb.NextWrite(rest) {
+		if bytes.Equal(write.Key, key) {
+			return bytes.Clone(write.Value)
+		}
+	}
+	return nil
+}
+
+// findFirstDuplicate returns the request with the lowest duplicate key, which is in the oldest index, as PostgreSQL reports it.
+func (f *flush) findFirstDuplicate(first *writeRequest, others []*writeRequest) *writeRequest {
+	for _, other := range others {
+		if other.outcome.GetCode() == storepb.Code_CODE_DUPLICATE_KEY && !f.isOutdated(other) && bytes.Compare(other.outcome.Key, first.outcome.Key) < 0 {
+			first = other
+		}
+	}
+	return first
+}
+
 // needsRerouting reports that the group refused the writes because of a range move.
 func (r *writeRequest) needsRerouting() bool {
 	return r.outcome.Code == storepb.Code_CODE_STALE_ROUTE || r.outcome.Code == storepb.Code_CODE_FROZEN
@@ -206,7 +225,7 @@ func (f *flush) convertOutcome(request *writeRequest) error {
 	if err := f.confirmDuplicate(request); err != nil {
 		return err
 	}
-	return &KeyExistsError{Key: outcome.Key}
+	return &KeyExistsError{Key: outcome.Key, Value: request.findValue(outcome.Key)}
 }
 
 // confirmDuplicate returns nil if the key of request's outcome existed at some time during the statement.

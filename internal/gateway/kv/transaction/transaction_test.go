@@ -79,7 +79,7 @@ func (f writeFixture) testConflicts(t *testing.T) {
 	late.Put(key, []byte("lost update"))
 	kvtest.RequireCode(t, pgerrcode.SerializationFailure, late.Commit(t.Context()))
 
-	require.Equal(t, &kv.KeyExistsError{Key: key}, kvtest.CommitWrites(t.Context(), f.client, func(w *kv.Transaction) { w.Insert(key, []byte("b")) }))
+	require.Equal(t, &kv.KeyExistsError{Key: key, Value: []byte("b")}, kvtest.CommitWrites(t.Context(), f.client, func(w *kv.Transaction) { w.Insert(key, []byte("b")) }))
 	kvtest.RequireCode(t, pgerrcode.SerializationFailure, kvtest.CommitWrites(t.Context(), f.client, func(w *kv.Transaction) {
 		w.UseTable(uint32(index), 7)
 		w.Put(key, []byte("wrong table version"))
@@ -128,7 +128,7 @@ func (f writeFixture) testLargeTransaction(t *testing.T) {
 		}
 	}
 	duplicate := index.MakeKey(0)
-	require.Equal(t, &kv.KeyExistsError{Key: duplicate}, kvtest.CommitWrites(t.Context(), f.client, func(writes *kv.Transaction) {
+	require.Equal(t, &kv.KeyExistsError{Key: duplicate, Value: value}, kvtest.CommitWrites(t.Context(), f.client, func(writes *kv.Transaction) {
 		insertAll(writes)
 		writes.Insert(duplicate, value)
 	}))

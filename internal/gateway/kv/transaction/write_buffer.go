@@ -72,7 +72,7 @@ func (b *writeBuffer) sortAndCollapse() error {
 		}
 		kind, isValid := combineKinds(collapsed[last].kind, next.kind)
 		if !isValid {
-			return &KeyExistsError{Key: bytes.Clone(b.getKey(&next))}
+			return &KeyExistsError{Key: bytes.Clone(b.getKey(&next)), Value: bytes.Clone(b.getValue(&next))}
 		}
 		if next.kind.IsLock() {
 			next = collapsed[last]

@@ -190,7 +190,7 @@ func (s *statement) addConstraintToRows(table *catalog.Table, constraint tableCo
 		if err != nil {
 			return err
 		}
-		return s.addIndex(table, index, s.chooseIndexName(table, constraint.keyNames, "key"), constraint.Options)
+		return s.addIndex(table, index, s.chooseIndexName(table, constraint.listColumnNames(), "key"), constraint.Options)
 	case constraint.Contype == pg.ConstrType_CONSTR_PRIMARY:
 		return s.addPrimaryKeyToRows(table, constraint)
 	case constraint.Contype == pg.ConstrType_CONSTR_FOREIGN:

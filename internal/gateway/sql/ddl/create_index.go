@@ -81,7 +81,7 @@ func (s *statement) isRelationNameTaken(table *catalog.Table, name string) bool 
 }
 
 func (s *statement) chooseIndexName(table *catalog.Table, columnNames []string, suffix string) string {
-	return chooseName(append([]string{table.Name}, columnNames...), suffix, func(name string) bool { return s.isRelationNameTaken(table, name) })
+	return chooseName(append([]string{table.Name}, numberRepeatedNames(columnNames)...), suffix, func(name string) bool { return s.isRelationNameTaken(table, name) })
 }
 
 // defineIndex gives index its name, ID and bucket count, and returns the split keys that options ask for.
@@ -138,7 +138,7 @@ func (s *statement) addIndex(table *catalog.Table, index *catalog.Index, default
 func convertDuplicateError(table *catalog.Table, err error) error {
 	if duplicate, isDuplicate := errors.AsType[*kv.KeyExistsError](err); isDuplicate {
 		index := table.FindIndexByID(encoding.GetIndexID(duplicate.Key))
-		return newDuplicateEntryError(index, mutation.DescribeKey(table, index, duplicate.Key)+" is duplicated.")
+		return newDuplicateEntryError(index, mutation.DescribeKey(table, index, duplicate.Key, duplicate.Value)+" is duplicated.")
 	}
 	return err
 }

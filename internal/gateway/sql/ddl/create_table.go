@@ -27,6 +27,10 @@ type tableConstraint struct {
 	keyNames []string
 }
 
+func (c tableConstraint) listColumnNames() []string {
+	return slices.Concat(c.keyNames, listNames(c.Including))
+}
+
 func checkTableClauses(node *pg.CreateStmt) error {
 	switch {
 	case node.Relation.Relpersistence != permanent:
@@ -166,7 +170,7 @@ func (s *statement) addUniqueConstraint(table *catalog.Table, constraint tableCo
 	if isRedundant {
 		return nil
 	}
-	return s.addNewIndex(table, index, s.chooseIndexName(table, constraint.keyNames, "key"), constraint.Options)
+	return s.addNewIndex(table, index, s.chooseIndexName(table, constraint.listColumnNames(), "key"), constraint.Options)
 }
 
 func newConstraintIndex(table *catalog.Table, constraint tableConstraint) (index *catalog.Index, err error) {
@@ -217,15 +221,14 @@ func (s *statement) addCheck(table *catalog.Table, constraint *pg.Constraint) (*
 	if err := cmp.Or(s.checkEnumCasts(table, constraint.RawExpr), err); err != nil {
 		return nil, err
 	}
-	isTaken := func(name string) bool { return isConstraintNameTaken(table, name) }
 	name := constraint.Conname
 	if name == "" {
-		parts := []string{table.Name}
+		var columnNames []string
 		if positions := table.ListReferencedColumns(constraint.RawExpr); len(positions) == 1 {
-			parts = append(parts, table.Columns[positions[0]].Name)
+			columnNames = []string{table.Columns[positions[0]].Name}
 		}
-		name = chooseName(parts, "check", isTaken)
-	} else if isTaken(name) {
+		name = s.chooseConstraintName(table, columnNames, "check")
+	} else if isConstraintNameTaken(table, name) {
 		return nil, newDuplicateConstraintError(table, name)
 	}
 	table.Checks = append(table.Checks, catalog.Check{Name: name, Expression: text})

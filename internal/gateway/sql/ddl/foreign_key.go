@@ -46,7 +46,7 @@ func (s *statement) addForeignKey(tableName string, constraint tableConstraint) 
 	if err != nil {
 		return err
 	}
-	key, err := newForeignKey(child, parent, constraint)
+	key, err := s.newForeignKey(child, parent, constraint)
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func (s *statement) addForeignKey(tableName string, constraint tableConstraint) 
 	return s.validateForeignKey(tableName, key.Name, false)
 }
 
-func newForeignKey(child, parent *catalog.Table, constraint tableConstraint) (key catalog.ForeignKey, err error) {
+func (s *statement) newForeignKey(child, parent *catalog.Table, constraint tableConstraint) (key catalog.ForeignKey, err error) {
 	const matchFull = "f"
 	key = catalog.ForeignKey{
 		Name: constraint.Conname, ParentName: parent.GetKey(), IsMatchFull: constraint.FkMatchtype == matchFull,
@@ -81,7 +81,7 @@ func newForeignKey(child, parent *catalog.Table, constraint tableConstraint) (ke
 	case len(constraint.FkDelSetCols) > 0:
 		return key, sqlerror.NewUnsupported("ON DELETE SET with a list of columns")
 	case key.Name == "":
-		key.Name = chooseName(append([]string{child.Name}, names...), "fkey", func(name string) bool { return isConstraintNameTaken(child, name) })
+		key.Name = s.chooseConstraintName(child, names, "fkey")
 	case isConstraintNameTaken(child, key.Name):
 		return key, newDuplicateConstraintError(child, key.Name)
 	}

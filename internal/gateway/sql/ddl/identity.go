@@ -133,7 +133,7 @@ func renameAmbiguousSequences(schema *catalog.Catalog) (_ *catalog.Catalog, tabl
 		table, position := schema.FindOwningColumn(sequence)
 		table = table.Clone()
 		column := &table.Columns[position]
-		column.SequenceObject.Name = chooseName([]string{table.Name, column.Name}, "seq", func(candidate string) bool {
+		column.SequenceObject.Name = chooseDerivedName([]string{table.Name, column.Name}, "seq", func(candidate string) bool {
 			return schema.HasRelation(catalog.JoinName(table.Schema, candidate))
 		})
 		table.BuildLayouts()

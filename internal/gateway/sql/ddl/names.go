@@ -28,15 +28,58 @@ func listNames(nodes []*pg.Node) []string {
 	return names
 }
 
-// chooseName returns PostgreSQL's default name, parts_suffix, with a number if that is taken.
+// chooseName returns PostgreSQL's default name, table_columns_suffix, with a number if that is taken. parts has the table and
+// then the columns. The longer of those two is shortened first.
 func chooseName(parts []string, suffix string, isTaken func(string) bool) string {
-	stem := strings.Join(parts, "_")
+	table, columns := parts[0], strings.Join(parts[1:], "_")
+	return chooseNumberedName(suffix, isTaken, func(maxBytes int) string {
+		if columns == "" {
+			return truncateName(table, maxBytes)
+		}
+		totalBytes := maxBytes - len("_")
+		columnBytes := min(len(columns), max(totalBytes/2, totalBytes-len(table)))
+		return truncateName(table, totalBytes-columnBytes) + "_" + truncateName(columns, columnBytes)
+	})
+}
+
+// chooseDerivedName is chooseName, but shortens the end. Stored descriptors depend on the names that it derives for their sequences.
+func chooseDerivedName(parts []string, suffix string, isTaken func(string) bool) string {
+	return chooseNumberedName(suffix, isTaken, func(maxBytes int) string { return truncateName(strings.Join(parts, "_"), maxBytes) })
+}
+
+func truncateName(name string, maxBytes int) string {
+	return strings.ToValidUTF8(name[:min(len(name), maxBytes)], "")
+}
+
+// numberRepeatedNames appends a number to each of an index's column names that an earlier one has.
+func numberRepeatedNames(names []string) (result []string) {
+	for _, name := range names {
+		candidate := name
+		for number := 1; slices.Contains(result, candidate); number++ {
+			candidate = name + strconv.Itoa(number)
+		}
+		result = append(result, candidate)
+	}
+	return result
+}
+
+// chooseConstraintName also avoids the names of the constraints of other tables in the schema, as PostgreSQL does.
+func (s *statement) chooseConstraintName(table *catalog.Table, columnNames []string, suffix string) string {
+	tables := s.schema.ListTables()
+	return chooseName(append([]string{table.Name}, columnNames...), suffix, func(name string) bool {
+		return isConstraintNameTaken(table, name) || slices.ContainsFunc(tables, func(other *catalog.Table) bool {
+			return other.ID != table.ID && other.Schema == table.Schema && (other.FindCheck(name) != nil || other.FindForeignKey(name) != nil)
+		})
+	})
+}
+
+func chooseNumberedName(suffix string, isTaken func(string) bool, formatStem func(maxBytes int) string) string {
 	for number := 0; ; number++ {
 		ending := "_" + suffix
 		if number > 0 {
 			ending += strconv.Itoa(number)
 		}
-		if name := strings.ToValidUTF8(stem[:min(len(stem), maxNameBytes-len(ending))], "") + ending; !isTaken(name) {
+		if name := formatStem(maxNameBytes-len(ending)) + ending; !isTaken(name) {
 			return name
 		}
 	}

@@ -128,5 +128,5 @@ func (b *indexBuild) validateUniqueness(derivation *bulkpb.Derivation, duplicate
 	case duplicateKey == nil:
 		return newDuplicateEntryError(b.index, "A concurrent transaction wrote a duplicate key.")
 	}
-	return newDuplicateEntryError(b.index, mutation.DescribeKey(b.table, b.index, duplicateKey)+" is duplicated.")
+	return newDuplicateEntryError(b.index, mutation.DescribeKey(b.table, b.index, duplicateKey, nil)+" is duplicated.")
 }

@@ -28,6 +28,16 @@ func TestWrites(t *testing.T) {
 		require.ErrorAs(t, client.Exec(t.Context(), "INSERT INTO pairs VALUES (2, 2, 'x')").Close(), &violation)
 		require.Equal(t, "pairs_a_b_key", violation.ConstraintName)
 		require.Equal(t, "Key (a, b)=(2, x) already exists.", violation.Detail)
+
+		client.MustRun(`CREATE TABLE prices (id int PRIMARY KEY, amount numeric UNIQUE, code char(3) UNIQUE, a int UNIQUE, b int UNIQUE);
+			INSERT INTO prices VALUES (1, 1.50, 'EUR', 1, 1)`)
+		for values, expected := range map[string]string{
+			"(2, 1.5, 'EUR', 1, 1)": "(amount)=(1.5)", "(2, 2, 'EUR', 1, 1)": "(code)=(EUR)", "(2, 2, 'USD', 1, 1)": "(a)=(1)",
+			"(2, 7.0, 'a', 2, 2), (3, 7.0, 'b', 3, 3)": "(amount)=(7.0)",
+		} {
+			require.ErrorAs(t, client.Exec(t.Context(), "INSERT INTO prices VALUES "+values).Close(), &violation)
+			require.Equal(t, "Key "+expected+" already exists.", violation.Detail)
+		}
 	})
 
 	t.Run("size limits", func(t *testing.T) {

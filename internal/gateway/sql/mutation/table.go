@@ -114,17 +114,17 @@ func FormatValues(table *catalog.Table, positions []int, row []types.Datum) stri
 }
 
 // NewUniqueViolation returns the error for a second entry with key in a unique index of table.
-func NewUniqueViolation(table *catalog.Table, key []byte) *sqlerror.Error {
+func NewUniqueViolation(table *catalog.Table, key, value []byte) *sqlerror.Error {
 	index := table.FindIndexByID(encoding.GetIndexID(key))
 	return &sqlerror.Error{
 		Code:    pgerrcode.UniqueViolation,
 		Message: fmt.Sprintf(`duplicate key value violates unique constraint "%s"`, index.Name),
-		Detail:  DescribeKey(table, index, key) + " already exists.", TableName: table.Name, ConstraintName: index.Name,
+		Detail:  DescribeKey(table, index, key, value) + " already exists.", TableName: table.Name, ConstraintName: index.Name,
 	}
 }
 
-// DescribeKey returns "Key (columns)=(values)". It omits the values if the key alone does not give them.
-func DescribeKey(table *catalog.Table, index *catalog.Index, key []byte) string {
+// DescribeKey returns "Key (columns)=(values)". It omits the values if they need the entry's value, and that is nil.
+func DescribeKey(table *catalog.Table, index *catalog.Index, key, value []byte) string {
 	positions := index.ListKeyPositions()
 	names, slots := make([]string, len(positions)), make([]encoding.ColumnSlot, len(positions))
 	for i, position := range positions {
@@ -132,7 +132,8 @@ func DescribeKey(table *catalog.Table, index *catalog.Index, key []byte) string 
 	}
 	description := "Key (" + strings.Join(names, ", ") + ")"
 	row := make([]types.Datum, slices.Max(positions)+1)
-	if decoder, err := encoding.NewDecoder(index.Layout, slots); err != nil || decoder.Decode(key, nil, row, new([]byte)) != nil {
+	if decoder, err := encoding.NewDecoder(index.Layout, slots); err != nil || decoder.Decode(key, value, row, new([]byte)) != nil ||
+		slices.ContainsFunc(positions, func(position int) bool { return row[position].IsNull() }) {
 		return description
 	}
 	return description + "=(" + FormatValues(table, positions, row) + ")"

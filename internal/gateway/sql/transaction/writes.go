@@ -94,7 +94,7 @@ func (t *Transaction) ReserveWriteMemory(ctx context.Context) error {
 func (t *Transaction) ConvertWriteError(err error) error {
 	if duplicate, isDuplicate := errors.AsType[*kv.KeyExistsError](err); isDuplicate {
 		if table := t.findWrittenTable(duplicate.Key); table != nil {
-			return mutation.NewUniqueViolation(table, duplicate.Key)
+			return mutation.NewUniqueViolation(table, duplicate.Key, duplicate.Value)
 		}
 	}
 	if locked, isLocked := errors.AsType[*kv.LockUnavailableError](err); isLocked {
