@@ -88,8 +88,10 @@ var effectivePrivilegeQueries = map[string]string{
 }
 
 var ordexQueries = map[string]string{
-	"column type":           "SELECT '', nspname, relname, attname, format_type(atttypid, atttypmod), attcollation FROM" + columnJoins,
-	"default":               "SELECT '', nspname, relname, attname, pg_get_expr(adbin, adrelid) FROM" + columnJoins + " JOIN pg_attrdef ON adrelid = c.oid AND adnum = attnum",
+	"column type": "SELECT '', nspname, relname, attname, format_type(atttypid, atttypmod), attcollation FROM" + columnJoins,
+	// A string with a backslash has two spellings.
+	"default": `SELECT '', nspname, relname, attname, CASE WHEN starts_with(sql, 'E''') THEN replace(substr(sql, 2), '\\', '\') ELSE sql END FROM` + columnJoins +
+		" JOIN pg_attrdef ON adrelid = c.oid AND adnum = attnum, LATERAL (SELECT pg_get_expr(adbin, adrelid) AS sql) AS expression",
 	"constraint definition": "SELECT '', nspname, relname, conname, pg_get_constraintdef(k.oid) FROM" + relations + " JOIN pg_constraint k ON conrelid = c.oid",
 	"grant":                 "SELECT '', nspname, relname, item FROM" + relations + ", unnest(relacl) AS item",
 	"index definition":      "SELECT '', indexdef FROM pg_indexes",
