@@ -28,6 +28,13 @@ func (s *Session) Bind(binding *Binding) error {
 	if err := s.statements.checkNotFailed(prepared); err != nil {
 		return err
 	}
+	if prepared.utility.GetFetchStmt() != nil {
+		// The name may denote another cursor than at Parse.
+		prepared = new(*prepared)
+		if prepared.columns, err = s.statements.describeUtility(prepared.utility); err != nil {
+			return err
+		}
+	}
 	if err := checkBinding(binding, prepared); err != nil {
 		return err
 	}

@@ -22,3 +22,16 @@ func testRestartedCursor(t *testing.T, client, writer *sqltest.Client) {
 	require.NoError(t, (<-results).Err)
 	client.Expect("FETCH c; COMMIT", "new\nFETCH 1\nCOMMIT")
 }
+
+func testPreparedFetch(t *testing.T, client, _ *sqltest.Client) {
+	_, err := client.Prepare(t.Context(), "fetch", "FETCH 1 FROM batch", nil)
+	require.NoError(t, err)
+	for columns, expected := range map[string][][]byte{"1": {[]byte("1")}, "'a', 2": {[]byte("a"), []byte("2")}} {
+		client.MustRun("BEGIN; DECLARE batch CURSOR FOR SELECT " + columns)
+		result := client.ExecPrepared(t.Context(), "fetch", nil, nil, make([]int16, len(expected))).Read()
+		require.NoError(t, result.Err)
+		require.Len(t, result.FieldDescriptions, len(expected))
+		require.Equal(t, [][][]byte{expected}, result.Rows)
+		client.MustRun("COMMIT")
+	}
+}

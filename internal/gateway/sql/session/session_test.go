@@ -37,6 +37,7 @@ func TestSessions(t *testing.T) {
 		"COPY refuses a table of another database":       testCopyDatabase,
 		"EXPLAIN ANALYZE runs the statement":             testExplain,
 		"a restarted DECLARE keeps its parameters":       testRestartedCursor,
+		"a prepared FETCH has its cursor's columns":      testPreparedFetch,
 		"subqueries share their round trips":             testRoundTrips,
 		"a catalog query reads only its table":           testCatalogLookups,
 	} {
