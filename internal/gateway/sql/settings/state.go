@@ -18,13 +18,17 @@ type State struct {
 	// reported is what the client last received.
 	reported      *Values
 	areModesFixed bool
+	// customNameBytes is the size of Values.customNames.
+	customNameBytes int
 }
 
 // Savepoint is the part of a State that ROLLBACK TO restores.
 type Savepoint struct{ pending, current *Values }
 
 // NewState returns the defaults, overridden by each of layers in turn.
-func NewState(layers ...map[string]string) (*State, error) { return newState(defaultValues, layers) }
+func NewState(layers ...map[string]string) (*State, error) {
+	return newState(new(*defaultValues), layers)
+}
 
 // NewSessionState is NewState for a role that has logged in.
 func NewSessionState(role *catalog.Object, layers ...map[string]string) (*State, error) {
@@ -34,6 +38,7 @@ func NewSessionState(role *catalog.Object, layers ...map[string]string) (*State,
 }
 
 func newState(initial *Values, layers []map[string]string) (*State, error) {
+	initial.customNames = map[string]bool{}
 	// A value that a later layer overrides is not validated, so that a client can log in despite an invalid default.
 	values := map[string]string{}
 	for _, overrides := range layers {
@@ -98,6 +103,10 @@ func (s *State) setValue(name, value string, isLocal bool) error {
 		return err
 	}
 	s.Current = current
+	if key := strings.ToLower(name); strings.Contains(key, ".") && !current.customNames[key] && len(current.customNames) < maxSettingCount {
+		current.customNames[strings.Clone(key)] = true
+		s.customNameBytes += entryBytes + len(key)
+	}
 	if isLocal {
 		return nil
 	}
@@ -163,5 +172,5 @@ func (s *State) GetSizeBytes() (sizeBytes int) {
 	for _, values := range slices.Compact(sets[:]) {
 		sizeBytes += values.sizeBytes
 	}
-	return sizeBytes
+	return sizeBytes + s.customNameBytes
 }

@@ -22,7 +22,10 @@ const (
 // Values is an immutable set of values. The fields repeat those that statements read.
 type Values struct {
 	// values has the values that differ from their definition's default, by lower-case name.
-	values                 map[string]string
+	values map[string]string
+	// customNames is the one mutable part, and belongs to the session. It has each custom setting that has been set, which
+	// stays defined when its value is rolled back.
+	customNames            map[string]bool
 	sizeBytes              int
 	StatementTimeout       time.Duration
 	IdleTransactionTimeout time.Duration
@@ -110,7 +113,7 @@ func (s *Values) Get(name string) (string, error) {
 		return "", err
 	}
 	value, isSet := s.getValue(setting)
-	if !isSet && strings.Contains(name, ".") && setting.defaultValue == "" {
+	if !isSet && strings.Contains(name, ".") && setting.defaultValue == "" && !s.customNames[strings.ToLower(name)] {
 		return "", newUnknownSettingError(name)
 	}
 	return value, nil

@@ -18,6 +18,9 @@ SET TimeZone = 'Nowhere/Land'
 SHOW app.tenant
 SET app.tenant = 42; SELECT current_setting('app.tenant'); SELECT set_config('app.tenant', '43', false)
 SHOW app.tenant
+SELECT set_config('app.Local', '1', true)
+SELECT current_setting('app.local', true), current_setting('app.undefined', true) IS NULL
+BEGIN; SET app.aborted = 1; ROLLBACK; SHOW app.aborted
 SET DateStyle = ISO, MDY; SHOW DateStyle
 SHOW TRANSACTION ISOLATION LEVEL
 RESET ALL; SHOW timezone
