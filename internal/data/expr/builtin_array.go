@@ -49,10 +49,10 @@ func newArrayCall(name string, operands []Expr) (Expr, error) {
 		return nil, newUndefinedFunctionError(name, operands)
 	}
 	overloads := registry{}
-	overloads.addArrayMeasures(elementType.Array(), operands[0].Type().GetFirstSubscript())
+	overloads.addArrayMeasures(elementType.Array(), GetFirstSubscript(operands[0]))
 	overloads.addArrayBuilders(elementType)
 	if elementType.CheckKeyType() == nil {
-		overloads.addArraySearches(elementType)
+		overloads.addArraySearches(elementType, GetFirstSubscript(operands[0]))
 		overloads.addArraySetOperators(elementType)
 	}
 	overload, operands, err := resolveFunction(name, overloads[name], operands)
@@ -120,11 +120,11 @@ func (r registry) addArrayBuilders(element types.Type) {
 }
 
 // addArraySearches registers the functions that look for an element, which may be NULL.
-func (r registry) addArraySearches(element types.Type) {
+func (r registry) addArraySearches(element types.Type, firstSubscript int64) {
 	array, compare := element.Array(), types.GetComparator(element)
 	r.addNullAccepting("array_position", types.Int4, func(ctx *Context, values arguments) (types.Datum, error) {
 		order := interruptibleComparator{ctx: ctx, comparator: compare}
-		for position, value := range enumerateElements(values[0]) {
+		for position, value := range enumerateElements(values[0], firstSubscript) {
 			if order.compare(value, values[1]) == 0 {
 				return types.NewInt(position), order.err
 			}
@@ -148,7 +148,7 @@ func (r registry) addArraySearches(element types.Type) {
 				return types.Null, err
 			}
 			packed := make([]byte, 0, sizeBytes)
-			for position, value := range enumerateElements(values[0]) {
+			for position, value := range enumerateElements(values[0], firstSubscript) {
 				if order.compare(value, values[1]) == 0 {
 					packed = appendMatch(packed, position, values[2])
 				} else if keepsOthers {

@@ -51,12 +51,17 @@ func parseText(data []byte, _ *Environment) (Datum, error) { return NewBytes(dat
 func (d Datum) TrimPadding() Datum { return NewText(strings.TrimRight(d.Text(), " ")) }
 
 func parseName(data []byte, _ *Environment) (Datum, error) {
+	return NewBytes(TruncateName(data)), CheckText(data)
+}
+
+// TruncateName returns the characters of name that fit the 63 bytes of an identifier.
+func TruncateName[Text string | []byte](name Text) Text {
 	const maxNameLength = 63
-	length := min(len(data), maxNameLength)
-	for length > 0 && length < len(data) && !utf8.RuneStart(data[length]) {
+	length := min(len(name), maxNameLength)
+	for length > 0 && length < len(name) && !utf8.RuneStart(name[length]) {
 		length--
 	}
-	return NewBytes(data[:length]), CheckText(data)
+	return name[:length]
 }
 
 // GetCharacterOffset returns the byte offset after count characters of text, or len(text).

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
 )
 
 // maxCachedSearchPathCount bounds the search paths for which one catalog version keeps a Catalog.
@@ -99,7 +100,7 @@ func SplitQualifiedName(text string) (schema, name string, err error) {
 		return "", "", cmp.Or(err, errInvalidName)
 	}
 	parts = append(make([]string, maxPartCount-len(parts)), parts...)
-	return parts[1], parts[2], CheckDatabase(parts[0])
+	return types.TruncateName(parts[1]), types.TruncateName(parts[2]), CheckDatabase(parts[0])
 }
 
 // ResolveRelationText is ResolveRelation for a name as SQL spells it.

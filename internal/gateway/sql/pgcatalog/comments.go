@@ -5,18 +5,20 @@ import "ordex.invalid/ordex.git/internal/data/types"
 // The OIDs of pg_class and pg_constraint.
 const classCatalogOID, constraintCatalogOID = 1259, 2606
 
-// listComments omits the comments on constraints, whose OIDs do not lead to their table.
 func listComments(table *numberedTable) (rows []row) {
-	add := func(oid uint32, columnNumber int, comment string) {
+	add := func(catalogOID int, oid uint32, columnNumber int, comment string) {
 		if comment != "" {
-			rows = append(rows, row{"objoid": newInt(oid), "classoid": newInt(classCatalogOID), "objsubid": newInt(columnNumber), "description": types.NewText(comment)})
+			rows = append(rows, row{"objoid": newInt(oid), "classoid": newInt(catalogOID), "objsubid": newInt(columnNumber), "description": types.NewText(comment)})
 		}
 	}
 	for _, member := range listTableAndIndexes(table) {
-		add(member.getOID(), 0, member.getComment())
+		add(classCatalogOID, member.getOID(), 0, member.getComment())
 	}
 	for _, column := range listColumns(table) {
-		add(column.getOID(), column.number, column.column.Comment)
+		add(classCatalogOID, column.getOID(), column.number, column.column.Comment)
+	}
+	for _, listed := range listConstraints(table) {
+		add(constraintCatalogOID, listed.oid, 0, listed.comment)
 	}
 	return rows
 }

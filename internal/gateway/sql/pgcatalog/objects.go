@@ -8,13 +8,15 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
-// The fixed OIDs are PostgreSQL's. Tables and indexes follow firstUserOID, and other constraints firstCheckOID.
+// The fixed OIDs are PostgreSQL's. Tables and indexes follow firstUserOID, key constraints firstKeyOID, and
+// other constraints firstCheckOID.
 const (
 	administratorOID = 10
 	systemSchemaOID  = 11
 	btreeOID         = 403
 	publicSchemaOID  = 2200
 	firstUserOID     = catalog.FirstUserOID
+	firstKeyOID      = 1 << 29
 	firstCheckOID    = 1 << 30
 )
 
@@ -158,7 +160,7 @@ func (x *relationIndex) findConstraint(oid int64) constraint {
 	if index := oid - firstCheckOID; index >= 0 && index < int64(len(x.checks)) {
 		return x.checks[index]
 	}
-	if key := x.byOID[oid]; key.index != nil {
+	if key := x.byOID[oid-firstKeyOID+firstUserOID]; key.index != nil {
 		for _, listed := range listConstraints(key.table) {
 			if listed.object == key {
 				return listed
@@ -211,7 +213,7 @@ func listConstraints(table *numberedTable) (constraints []constraint) {
 			kind = "p"
 		}
 		if key.index.IsConstraint {
-			constraints = append(constraints, constraint{key, key.getOID(), key.getName(), kind, key.index.Comment})
+			constraints = append(constraints, constraint{key, firstKeyOID + key.index.ID, key.getName(), kind, key.index.Comment})
 		}
 	}
 	for i, check := range table.Checks {

@@ -34,7 +34,7 @@ type Column struct {
 	constant types.Datum
 	// getProperty, unless it is nil, replaces constant by a property of the table that the row belongs to.
 	getProperty func(*catalog.Catalog, catalog.Entry) types.Datum
-	// isKey reports that the value is the OID or the name of the table or index that the row belongs to.
+	// isKey reports that the value is the OID or the name of the table, index or constraint that the row belongs to.
 	isKey bool
 }
 

@@ -59,6 +59,9 @@ func (s *Scan) listTables(ctx *expr.Context, input []types.Datum) ([]*numberedTa
 	}
 	found := s.Objects.byOID[key.Int()]
 	if found.table == nil {
+		found = s.Objects.findConstraint(key.Int()).object
+	}
+	if found.table == nil {
 		return nil, err
 	}
 	return []*numberedTable{found.table}, err

@@ -97,7 +97,7 @@ func describeOwnership(objects *Objects, sequence *catalog.Object) row {
 func formatSequenceName(objects *Objects, values []types.Datum) types.Datum {
 	entry, _ := objects.catalog.ResolveRelationText(values[0].Text())
 	for _, sequence := range objects.catalog.ListSequences() {
-		if table, position := objects.catalog.FindOwningColumn(sequence); table != nil && table == entry && table.Columns[position].Name == values[1].Text() {
+		if table, position := objects.catalog.FindOwningColumn(sequence); table != nil && table == entry && table.Columns[position].Name == types.TruncateName(values[1].Text()) {
 			return types.NewText(catalog.FormatName(sequence))
 		}
 	}

@@ -16,4 +16,10 @@ SELECT pg_get_serial_sequence('shelf', 'id'), pg_get_serial_sequence('public.she
 SELECT seqstart, seqincrement, seqmax FROM pg_sequence WHERE seqrelid = pg_get_serial_sequence('shelf', 'id')::regclass::oid
 SELECT typname, typdelim, typdelim = ',', typtype = 'b'::"char", 'xy'::"char", typcategory, rngsubtype FROM pg_type t LEFT JOIN pg_range ON t.oid = rngtypid WHERE typname IN ('int4', '_text', 'uuid', 'date') ORDER BY 1
 SELECT relname FROM pg_statio_all_tables WHERE relid = (current_database() || '.public.book')::regclass
-DROP TABLE book, shelf
+SELECT array_lower(indkey::int2[], 1), (indkey::int2[])[0], (indkey::int2[])[0:0], (indkey::int2[])[:1], array_position(indkey, 2::int2), array_positions(indkey::int2[], 3::int2), generate_subscripts(indkey::int2[], 1) FROM pg_index WHERE indexrelid = 'book_by_y'::regclass
+COMMENT ON CONSTRAINT shelf_a_b_key ON shelf IS 'key'; COMMENT ON CONSTRAINT book_check ON book IS 'check'; COMMENT ON CONSTRAINT book_x_y_fkey ON book IS 'reference'
+SELECT conname, description, classoid = 'pg_constraint'::regclass, obj_description(c.oid, 'pg_constraint') FROM pg_constraint c JOIN pg_description ON objoid = c.oid WHERE conrelid IN ('book'::regclass, 'shelf'::regclass) ORDER BY 1
+SET client_min_messages = warning
+CREATE TABLE a_table_whose_name_is_longer_than_the_limit_of_sixty_three_bytes_for_names (id serial)
+SELECT nextval(pg_get_serial_sequence('a_table_whose_name_is_longer_than_the_limit_of_sixty_three_bytes_for_names', 'id')), 'a_table_whose_name_is_longer_than_the_limit_of_sixty_three_bytes_for_names'::regclass
+DROP TABLE book, shelf, a_table_whose_name_is_longer_than_the_limit_of_sixty_three_bytes_for_names
