@@ -6,4 +6,3 @@
 - **Fix:** The columns up to the last `set_config` are computed in the order of the select list.
 - **Test:** `guards.sql` in `testing/differential`.
 - **Cost:** None.
-- **Remains:** The order is not kept for an earlier column that is a subquery or comes from a view or a subquery in FROM.

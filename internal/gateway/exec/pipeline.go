@@ -1,7 +1,5 @@
 package exec
 
-import "errors"
-
 // pipeline is a chain of operators that can be opened and closed many times in one query.
 type pipeline struct {
 	root      operator
@@ -39,11 +37,8 @@ func (p *pipeline) close() {
 	}
 }
 
-// errEnoughRows never reaches a client.
-var errEnoughRows = errors.New("the reader of a shared pipeline needs no more rows")
-
 // drainShared passes the rows of a pipeline that several operators depend on to addRow, and reports
-// whether it has ended. It pauses when addRow returns errEnoughRows. A speculative task only waits for it, since abandoning it would lose rows for all.
+// whether it has ended. A speculative task only waits for it, since abandoning it would lose rows for all.
 func (q *Query) drainShared(p *pipeline, isRequired bool, addRow func() error) (isEnded bool, err error) {
 	if q.budget.isSpeculative {
 		return false, nil

@@ -1,10 +1,6 @@
 package exec
 
-import (
-	"errors"
-
-	"ordex.invalid/ordex.git/internal/gateway/plan"
-)
+import "ordex.invalid/ordex.git/internal/gateway/plan"
 
 // sharedResult holds the rows of a plan.SharedQuery for all its scans.
 type sharedResult struct {
@@ -20,8 +16,8 @@ type sharedResult struct {
 	// rows holds the rows of input i from rowStarts[i] up to rowStarts[i+1]. Inputs are evaluated in order.
 	rows      rowBuffer
 	rowStarts []int
-	// isLazy evaluates only the rows that are read, since a recursive query need not end.
-	isLazy bool
+	// recursion is set for a recursive query, and replaces rowStarts.
+	recursion *recursion
 	// err ended an evaluation, whose rows are therefore incomplete.
 	err error
 }
@@ -34,9 +30,11 @@ func (q *Query) getSharedResult(s *stage, source *plan.SharedQuery) *sharedResul
 			query: q, account: q.newAccount(s, memoryForRows), rowStarts: []int{0},
 			inputRow: newHeldRow(inputSlots), inputs: rowBuffer{slots: inputSlots}, rows: rowBuffer{slots: source.Outputs},
 		}
-		iteration, isIteration := source.Steps[0].(*plan.Iterate)
-		result.isLazy = isIteration && iteration.IsRecursion
-		result.pipeline = q.buildPipeline(&result.inputRow, s.sharedStages)
+		if step, isIteration := source.Steps[0].(*plan.Iterate); isIteration && step.IsRecursion {
+			result.recursion = q.buildRecursion(result, s.sharedStages[0], step)
+		} else {
+			result.pipeline = q.buildPipeline(&result.inputRow, s.sharedStages)
+		}
 		return result
 	})
 }
@@ -59,32 +57,30 @@ func (r *sharedResult) addInput() (int, error) {
 // findRow returns the index in rows of row number rowNumber of the input at inputIndex, with eventRow. Otherwise it
 // returns eventQueryEnd or eventPending.
 func (r *sharedResult) findRow(inputIndex, rowNumber int, isRequired bool) (int, event, error) {
+	if r.recursion != nil {
+		return r.recursion.findIteration(inputIndex, rowNumber, isRequired)
+	}
 	for r.err == nil {
 		currentIndex := len(r.rowStarts) - 1
 		if inputIndex < currentIndex && r.rowStarts[inputIndex]+rowNumber == r.rowStarts[inputIndex+1] {
 			return 0, eventQueryEnd, nil
 		}
-		if inputIndex < currentIndex || r.isLazy && inputIndex == currentIndex && r.rowStarts[inputIndex]+rowNumber < r.rows.rowCount {
+		if inputIndex < currentIndex {
 			return r.rowStarts[inputIndex] + rowNumber, eventRow, nil
 		}
 		copy(r.inputRow.values, r.inputs.getRow(currentIndex))
 		r.inputRow.restore(r.query.row)
-		switch isEnded, err := r.query.drainShared(r.pipeline, isRequired, r.addRow); {
-		case isEnded:
-			r.rowStarts = append(r.rowStarts, r.rows.rowCount)
-		case !errors.Is(err, errEnoughRows):
-			r.err = err
-			return 0, eventPending, err
+		isEnded, err := r.query.drainShared(r.pipeline, isRequired, r.addRow)
+		if r.err = err; !isEnded {
+			break
 		}
+		r.rowStarts = append(r.rowStarts, r.rows.rowCount)
 	}
 	return 0, eventPending, r.err
 }
 
 func (r *sharedResult) addRow() error {
-	if err := r.account.reserve(r.query.ctx, r.rows.appendRow(r.query.row)); err != nil || !r.isLazy {
-		return err
-	}
-	return errEnoughRows
+	return r.account.reserve(r.query.ctx, r.rows.appendRow(r.query.row))
 }
 
 func (r *sharedResult) discardReadAhead() { r.pipeline.discardReadAhead() }
@@ -97,6 +93,9 @@ func (r *sharedResult) close() {
 	r.inputs.close()
 	r.rows.close()
 	r.rowStarts = append(resetSlice(r.rowStarts), 0)
+	if r.recursion != nil {
+		r.recursion.progress = resetSlice(r.recursion.progress)
+	}
 	r.account.releaseAll()
 }
 

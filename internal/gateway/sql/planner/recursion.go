@@ -91,7 +91,23 @@ func (b *binder) bindRecursion(common *commonTable) error {
 	if err := b.unifyLastBranch(branches, recursive.targets); err != nil {
 		return err
 	}
-	return b.iterateBranches(common, branches, previous)
+	if err := b.iterateBranches(common, branches, previous); err != nil {
+		return err
+	}
+	common.shared.IsEndless = node.All && !recursive.query.ContainsQuery(mayDropRows)
+	return nil
+}
+
+// mayDropRows reports whether query, a part of a recursive term, can be empty although the working table is not.
+func mayDropRows(query *logical.Query) bool {
+	isOtherSource := func(r *logical.Relation) bool {
+		if r.Generate != nil {
+			_, isWorkingTable := r.Generate.Generator.(*window.Scan)
+			return !isWorkingTable
+		}
+		return r.Query == nil
+	}
+	return len(query.Conditions)+len(query.Having) > 0 || query.HasLimit() || slices.ContainsFunc(query.Relations, isOtherSource)
 }
 
 func (b *binder) iterateBranches(common *commonTable, branches []logical.Branch, previous *expr.Column) error {

@@ -123,7 +123,7 @@ func (b *binder) bindSelectClauses(parent *scope, node *pg.SelectStmt) (*boundSe
 	if err := b.checkGrouping(result, node); err != nil {
 		return nil, err
 	}
-	sequenceSettingChanges(result)
+	b.sequenceSettingChanges(result)
 	if err := b.expandGroupingSets(result); err != nil {
 		return nil, err
 	}
@@ -135,12 +135,12 @@ func (b *binder) bindSelectClauses(parent *scope, node *pg.SelectStmt) (*boundSe
 
 // sequenceSettingChanges makes each set_config of the select list follow the earlier targets, which must see the previous
 // setting. It skips group keys, since those are computed before any target that reads an aggregate.
-func sequenceSettingChanges(result *boundSelect) {
-	targetSlots := logical.GetInputSlots(listValues(result.targets)...)
+func (b *binder) sequenceSettingChanges(result *boundSelect) {
 	var keySlots logical.SlotSet
 	for _, key := range result.query.GroupKeys {
 		keySlots.Add(key.Slot)
 	}
+	targetSlots := b.copyColumnsBeforeSettingChanges(result.scope, result.targets, keySlots)
 	targetSlots.RemoveAll(keySlots)
 	precedesChange := false
 	for i, definition := range slices.Backward(result.query.Definitions) {
@@ -149,6 +149,34 @@ func sequenceSettingChanges(result *boundSelect) {
 			result.query.Definitions[i].IsSequenced = precedesChange
 		}
 	}
+}
+
+// copyColumnsBeforeSettingChanges defines, before each set_config of targets, a copy of the earlier targets that a subquery
+// or view computes on first use, except those in skipped. It returns the slots of targets and of the copies.
+func (b *binder) copyColumnsBeforeSettingChanges(s *scope, targets []target, skipped logical.SlotSet) logical.SlotSet {
+	slots := logical.GetInputSlots(listValues(targets)...)
+	if !slices.ContainsFunc(s.block.Definitions, func(d logical.Definition) bool { return slots.Has(d.Slot) && expr.ChangesSetting(d.Value) }) {
+		return slots
+	}
+	var earlier []*expr.Column
+	for _, item := range targets {
+		column, isColumn := item.value.(*expr.Column)
+		if !isColumn || skipped.Has(column.Slot) {
+			continue
+		}
+		index := slices.IndexFunc(s.block.Definitions, func(d logical.Definition) bool { return d.Slot == column.Slot })
+		if index < 0 || s.ownSlots.Has(column.Slot) {
+			earlier = append(earlier, column)
+		} else if expr.ChangesSetting(s.block.Definitions[index].Value) {
+			for _, source := range earlier {
+				copied := b.slots.Add(source.Name, source.Type())
+				s.block.Definitions = slices.Insert(s.block.Definitions, index, logical.Definition{Slot: copied.Slot, Value: source})
+				slots.Add(copied.Slot)
+			}
+			earlier = nil
+		}
+	}
+	return slots
 }
 
 // getKeyScope returns the scope for the clauses after WHERE. GROUP BY and DISTINCT compare their

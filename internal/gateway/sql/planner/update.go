@@ -140,14 +140,14 @@ func (b *binder) bindReturning(s *scope, nodes []*pg.Node, statement *Statement)
 	}
 	if err == nil {
 		b.setResult(statement, targets)
-		sequenceReturnedSettingChanges(s, targets)
+		b.sequenceReturnedSettingChanges(s, targets)
 	}
 	return err
 }
 
 // sequenceReturnedSettingChanges makes each set_config of RETURNING follow the new values of the row and the earlier targets.
-func sequenceReturnedSettingChanges(s *scope, targets []target) {
-	targetSlots := logical.GetInputSlots(listValues(targets)...)
+func (b *binder) sequenceReturnedSettingChanges(s *scope, targets []target) {
+	targetSlots := b.copyColumnsBeforeSettingChanges(s, targets, nil)
 	precedesChange := false
 	for i, definition := range slices.Backward(s.block.Definitions) {
 		isNewValue := s.ownSlots.Has(definition.Slot)

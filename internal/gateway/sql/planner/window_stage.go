@@ -113,8 +113,7 @@ func (b *binder) addWindowStage(result *boundSelect, input *logical.Query) (*log
 		fields = append(fields, first.order[i].Value)
 	}
 	for _, call := range calls {
-		call.FirstField = len(fields)
-		fields, scan.Calls = append(fields, call.Arguments...), append(scan.Calls, call.Call)
+		fields, scan.Calls = call.AppendFields(fields), append(scan.Calls, call.Call)
 	}
 	rows, err := b.addPackedRows(partitions, "partition", fields, first.order)
 	if err != nil {

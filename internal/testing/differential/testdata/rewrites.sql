@@ -70,6 +70,15 @@ RESET ordex.query_memory_budget;
 WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers) SELECT n FROM numbers LIMIT 5;
 WITH RECURSIVE path (id) AS (SELECT 1 UNION ALL SELECT p.id % 3 + 1 FROM path JOIN rw_products p USING (id)) SELECT EXISTS (SELECT FROM path WHERE id = 3), (SELECT id FROM path OFFSET 7 LIMIT 1);
 SELECT id, (WITH RECURSIVE numbers (n) AS (SELECT p.id % 3 UNION ALL SELECT n + 1 FROM numbers WHERE n < 9) SELECT n FROM numbers OFFSET p.id LIMIT 1) FROM rw_products p WHERE id < 12;
+SELECT start, (WITH RECURSIVE numbers (n) AS (SELECT start % 40 UNION ALL SELECT n + 1 FROM numbers) SELECT n FROM numbers WHERE n % 7 = 0 AND n >= start LIMIT 1) FROM generate_series(1, 100) start;
+SELECT id, (WITH RECURSIVE path (id) AS (SELECT o.id % 4 + 1 UNION ALL SELECT p.id % 5 + 1 FROM path JOIN rw_products p USING (id)) SELECT id FROM path OFFSET o.id LIMIT 1) FROM rw_products o WHERE id < 30;
+SELECT id, (WITH RECURSIVE path (id) AS (SELECT o.id % 4 UNION SELECT (id + 2) % 9 FROM path) SELECT id FROM path OFFSET o.id LIMIT 1) FROM rw_products o WHERE id < 30;
+CREATE TABLE rw_sizes (id int PRIMARY KEY, size int);
+INSERT INTO rw_sizes VALUES (1, 1), (2, 2), (3, 3);
+ANALYZE rw_sizes;
+WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers) SELECT n, id FROM numbers JOIN rw_sizes ON size = n LIMIT 3;
+WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers) SELECT n, a.id FROM rw_sizes a, numbers, rw_sizes b WHERE a.size = n AND b.size = n LIMIT 3;
+DROP TABLE rw_sizes;
 
 -- A volatile expression is evaluated once for each row of its query.
 CREATE SEQUENCE rw_numbers;

@@ -8,6 +8,10 @@ SELECT * FROM (SELECT id, payer, count(*) OVER (), rank() OVER (PARTITION BY pay
 SELECT id, total::text, count(*) OVER (PARTITION BY total) FROM bills;
 SELECT id, count(*) OVER () FROM bills WHERE day > 3 ORDER BY id DESC LIMIT 5 OFFSET 2;
 SELECT count(*) OVER (), row_number() OVER () FROM bills WHERE id < 0;
+SELECT id, first_value(10 / (id - 2)) OVER w, last_value(10 / (id - 1)) OVER (w ROWS BETWEEN CURRENT ROW AND 1 FOLLOWING), nth_value(10 / (id - 1), 2) OVER w FROM bills WINDOW w AS (ORDER BY id);
+SELECT id, lag(10 / (id - 300), 1, 10 / (id - 2)) OVER w, lead(10 / (id - 1)) OVER w FROM bills WINDOW w AS (ORDER BY id);
+SELECT id, first_value(10 / (id - 1)) OVER (ORDER BY id) FROM bills;
+SELECT id, lag(id, 1, 10 / (id - 1)) OVER (ORDER BY id) FROM bills;
 SELECT row_number() OVER (), 'x', NULL, rank() OVER (PARTITION BY 'a', 1 ORDER BY 2);
 SELECT count(*) FROM (SELECT row_number() OVER (PARTITION BY payer) FROM bills) b;
 SELECT DISTINCT payer FROM (SELECT payer, row_number() OVER (PARTITION BY payer) FROM bills) b;

@@ -16,6 +16,8 @@ type SharedQuery struct {
 	Outputs []int
 	// Iteration, unless it is nil, repeats Query. Its Steps are not set.
 	Iteration *plan.Iterate
+	// IsEndless marks a recursive query without an end condition.
+	IsEndless bool
 }
 
 // ListResultSlots returns the slots of Query that are read outside it.
@@ -30,6 +32,14 @@ func (s *SharedQuery) ListResultSlots() []int {
 type SharedScan struct {
 	Source *SharedQuery
 	Slots  []int
+}
+
+// IsEndless reports whether r has the rows of a recursive query that only its reader can end.
+func (r *Relation) IsEndless() bool {
+	if r.Shared != nil {
+		return r.Shared.Source.IsEndless
+	}
+	return r.Query != nil && r.Join == plan.Inner && r.Query.Limit == nil && slices.ContainsFunc(r.Query.Relations, (*Relation).IsEndless)
 }
 
 // ContainsQuery reports whether matches holds for q or for a query nested in it, other than a shared one.

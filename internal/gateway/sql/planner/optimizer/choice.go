@@ -278,7 +278,7 @@ func canFailInside(query *logical.Query, condition expr.Expr) bool {
 
 // canHash reports whether node may be read once into a hash table, as an alternative to choices.
 func (g *joinGraph) canHash(node *joinNode, choices []*joinChoice) bool {
-	if node.Join != plan.Inner || !node.inputs.IsEmpty() {
+	if node.Join != plan.Inner || !node.inputs.IsEmpty() || node.IsEndless() {
 		return false
 	}
 	// A page must not read a whole table on the word of statistics that may be out of date.

@@ -138,6 +138,7 @@ func (g *joinGraph) resolveDependencies() {
 		node.required = g.getDependencies(node.inputs)
 	}
 	g.postponeVolatileReaders()
+	g.requireEndlessNodeFirst()
 }
 
 // getSlotDependencies returns afterJoins for a slot that belongs neither to the query nor to an enclosing one, such

@@ -65,9 +65,9 @@ func (g *joinGraph) deferAggregateErrors(groups, join *logical.Query) bool {
 			return false
 		}
 		function := *call.Function
-		function.Argument = &deferredError{operand: argument}
+		function.Argument = &logical.DeferredError{Operand: argument}
 		groups.Aggregates[i].Function = &function
-		caught := g.addAggregate(groups, "min", &deferredError{operand: argument, returnsError: true}, call.Filter)
+		caught := g.addAggregate(groups, "min", &logical.DeferredError{Operand: argument, ReturnsError: true}, call.Filter)
 		match, _ := g.slots.Clone(join)
 		match.Conditions = append(match.Conditions, &expr.NullTest{Operand: caught, IsNegated: true})
 		groups.Relations = append(groups.Relations, &logical.Relation{Join: plan.First, Query: match})

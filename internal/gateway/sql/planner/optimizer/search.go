@@ -126,10 +126,10 @@ func (o *optimizer) listCandidates(query *logical.Query, usage usage) ([]*queryP
 	if err != nil {
 		return nil, err
 	}
-	// No rewrite applies to its own result, so this ends.
+	// No rewrite applies to its own result, so this ends. A rewrite may read a relation whole, which an endless one must not be.
 	for rewritten := (*queryPlan)(nil); ; {
 		slices.SortStableFunc(candidates, func(a, b *queryPlan) int { return cmp.Compare(a.getRank(), b.getRank()) })
-		if candidates[0] == rewritten || o.effort >= thoroughEffort {
+		if candidates[0] == rewritten || o.effort >= thoroughEffort || slices.ContainsFunc(query.Relations, (*logical.Relation).IsEndless) {
 			return candidates, nil
 		}
 		rewritten = candidates[0]

@@ -56,3 +56,13 @@ func (p *pipeline) emitSharedScan(choice *joinChoice) {
 	}
 	p.add(&plan.SharedScan{Source: source, Slots: scan.Slots})
 }
+
+// requireEndlessNodeFirst starts the join order with an endless relation. Later, it would never end for the first input row.
+func (g *joinGraph) requireEndlessNodeFirst() {
+	index := slices.IndexFunc(g.nodes, func(node *joinNode) bool { return node.required == 0 && node.UnionOutputs == nil && node.IsEndless() })
+	for i, node := range g.nodes {
+		if index >= 0 && i != index && !node.IsDriver {
+			node.required |= g.nodes[index].bit
+		}
+	}
+}

@@ -24,7 +24,12 @@ type Call struct {
 	Frame      Frame
 	Slot       int
 	aggregate  *expr.Aggregate
+	// errorFields has, for valueArgument and defaultArgument, the field with the error of its evaluation, or 0.
+	errorFields [defaultArgument + 1]int
 }
+
+// The indexes of the arguments that lag, first_value and the like return.
+const valueArgument, defaultArgument = 0, 2
 
 var rankTypes = map[string]types.Type{
 	"row_number": types.Int8, "rank": types.Int8, "dense_rank": types.Int8, "percent_rank": types.Float8, "cume_dist": types.Float8,
@@ -84,6 +89,31 @@ func (c *Call) resolveValueFunction(given []expr.Expr) error {
 	return nil
 }
 
+// AppendFields appends the call's fields to those of a row. All are evaluated when the row is packed, so the error of an
+// argument that the call may never return is kept in a further field.
+func (c *Call) AppendFields(fields []expr.Expr) []expr.Expr {
+	c.FirstField = len(fields)
+	fields = append(fields, c.Arguments...)
+	if c.aggregate != nil || rankTypes[c.Name] != types.Unknown {
+		return fields
+	}
+	for _, index := range []int{valueArgument, defaultArgument} {
+		if argument := c.Arguments[index]; expr.CanFail(argument) && !logical.IsVolatile(argument) {
+			fields[c.FirstField+index], c.errorFields[index] = &logical.DeferredError{Operand: argument}, len(fields)
+			fields = append(fields, &logical.DeferredError{Operand: argument, ReturnsError: true})
+		}
+	}
+	return fields
+}
+
+func (c *Call) getArgument(p *partition, rowIndex, argumentIndex int) (value types.Datum, err error) {
+	row := p.getRow(rowIndex)
+	if field := c.errorFields[argumentIndex]; field > 0 {
+		err = logical.GetCaughtError(row[field])
+	}
+	return row[c.FirstField+argumentIndex], err
+}
+
 func (c *Call) evaluate(ctx *expr.Context, p *partition, state *frameState) (types.Datum, error) {
 	start, end, err := c.Frame.getBounds(p, p.getRow(p.index)[:c.FirstField+len(c.Arguments)])
 	if err != nil {
@@ -105,9 +135,9 @@ func (c *Call) evaluate(ctx *expr.Context, p *partition, state *frameState) (typ
 	case "nth_value":
 		return c.getNthValue(p, start, end)
 	case "lag":
-		return c.getShiftedValue(p, -1), nil
+		return c.getShiftedValue(p, -1)
 	case "lead":
-		return c.getShiftedValue(p, 1), nil
+		return c.getShiftedValue(p, 1)
 	}
 	switch {
 	case c.aggregate != nil:
@@ -115,9 +145,9 @@ func (c *Call) evaluate(ctx *expr.Context, p *partition, state *frameState) (typ
 	case start >= end:
 		return types.Null, nil
 	case c.Name == "first_value":
-		return p.getRow(start)[c.FirstField], nil
+		return c.getArgument(p, start, valueArgument)
 	}
-	return p.getRow(end - 1)[c.FirstField], nil
+	return c.getArgument(p, end-1, valueArgument)
 }
 
 // findTile gives the first tiles one more row than the others.
@@ -142,20 +172,19 @@ func (c *Call) getNthValue(p *partition, start, end int) (types.Datum, error) {
 	case number.IsNull() || number.Int() > int64(end-start):
 		return types.Null, nil
 	default:
-		return p.getRow(start + int(number.Int()) - 1)[c.FirstField], nil
+		return c.getArgument(p, start+int(number.Int())-1, valueArgument)
 	}
 }
 
-func (c *Call) getShiftedValue(p *partition, direction int) types.Datum {
-	arguments := p.getRow(p.index)[c.FirstField:]
-	offset, defaultValue := arguments[1], arguments[2]
+func (c *Call) getShiftedValue(p *partition, direction int) (types.Datum, error) {
+	offset := p.getRow(p.index)[c.FirstField+1]
 	if offset.IsNull() {
-		return types.Null
+		return types.Null, nil
 	}
 	if index := p.index + direction*int(offset.Int()); index >= 0 && index < p.rowCount {
-		return p.getRow(index)[c.FirstField]
+		return c.getArgument(p, index, valueArgument)
 	}
-	return defaultValue
+	return c.getArgument(p, p.index, defaultArgument)
 }
 
 // frameState is the aggregate of the rows from start up to end. A frame whose start has not moved extends it.
