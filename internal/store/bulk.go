@@ -17,13 +17,13 @@ const (
 
 // serveBulkJobs registers the handlers of bulk jobs, and cleans up after them until stop is called.
 func (s *server) serveBulkJobs(ctx context.Context) (stop func()) {
-	service := bulk.NewService(bulk.Store{
+	s.bulk = bulk.NewService(bulk.Store{
 		RunDirectory: filepath.Join(s.config.DataDirectory, runDirectory),
 		Node:         s.node, Meta: s.meta, Files: s.files, OpenSnapshot: s.openSnapshot,
 		SortMemoryBytes: int(cmp.Or(s.config.MemoryLimitBytes, machine.GetMemoryBytes()) / sortMemoryDivisor),
 		Pause:           s.db.PauseJob, IsServing: s.db.IsServing, CheckSpace: s.copier.CheckSpace,
 	})
 	ctx, stop = context.WithCancel(ctx)
-	s.tasks.Go(func() { service.RunCleanup(ctx) })
+	s.tasks.Go(func() { s.bulk.RunCleanup(ctx) })
 	return stop
 }

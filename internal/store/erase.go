@@ -35,7 +35,7 @@ func (s *server) handleErase(ctx context.Context, request *storepb.EraseRequest)
 	// PurgeLog also waits for the removal of a replica that has stopped.
 	err := s.host.PurgeLog(ctx)
 	unlisted := s.omitListed(s.files.ListChecksums())
-	err = errors.Join(err, s.engine.ReleaseUnlisted(), s.db.Purge(ctx))
+	err = errors.Join(err, s.bulk.RemoveEndedJobs(ctx), s.engine.ReleaseUnlisted(), s.db.Purge(ctx))
 	for err == nil && s.files.EndGrace(unlisted) > 0 {
 		err = errors.Join(s.files.RemoveUnreferenced(time.Now()), wait.Sleep(ctx, erasePollInterval))
 		unlisted = s.omitListed(unlisted)

@@ -21,6 +21,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/replication"
+	"ordex.invalid/ordex.git/internal/store/bulk"
 	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/files"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
@@ -44,6 +45,7 @@ type server struct {
 	meta     *metaclient.Client
 	db       *disk.DB
 	files    *files.Directory
+	bulk     *bulk.Service
 	copier   *files.Copier
 	engine   *mvcc.Engine
 	statuses *statusFetcher

@@ -176,7 +176,7 @@ func (s *Service) convertDiskError(err error) error {
 func (s *Service) RunCleanup(ctx context.Context) {
 	for range wait.Tick(ctx, cleanupInterval) {
 		s.workers.releaseIdleMemory()
-		if err := s.removeEndedJobs(ctx); err != nil && ctx.Err() == nil {
+		if err := s.RemoveEndedJobs(ctx); err != nil && ctx.Err() == nil {
 			slog.Warn("cannot delete the sorted runs of ended jobs", "error", err)
 		}
 	}
@@ -196,7 +196,8 @@ func (s *Service) listJobIDs() (jobIDs []uint64) {
 	return slices.Collect(maps.Keys(s.jobs))
 }
 
-func (s *Service) removeEndedJobs(ctx context.Context) error {
+// RemoveEndedJobs deletes the runs of the jobs that meta does not list as open.
+func (s *Service) RemoveEndedJobs(ctx context.Context) error {
 	// Each of these jobs began before meta's list is taken.
 	jobIDs := s.listJobIDs()
 	if len(jobIDs) == 0 {

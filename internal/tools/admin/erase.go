@@ -18,7 +18,7 @@ import (
 )
 
 // Erase returns once no file of a store holds a row, a value or a table that was deleted, replaced
-// or dropped before the call. It waits for the transactions that can still read them.
+// or dropped before the call. It waits for the transactions and jobs that can still read them.
 func (c *Client) Erase(ctx context.Context, progress Progress) error {
 	view, err := c.getView(ctx)
 	if err != nil {
@@ -37,6 +37,10 @@ func (c *Client) Erase(ctx context.Context, progress Progress) error {
 		incomplete = fmt.Errorf("the values of dropped columns remain in the tables %q, since cluster version %d cannot erase them: "+
 			"run 'ordex admin upgrade', then erase again", tableNames, c.node.GetClusterVersion())
 	}
+	timestamp, err := c.waitForJobs(ctx, view.Timestamp, progress)
+	if err != nil {
+		return err
+	}
 	// A move or a new replica can take rows from a store that has not finished to one that has.
 	for erased := ""; ; {
 		status, err := c.GetStatus(ctx)
@@ -51,10 +55,45 @@ func (c *Client) Erase(ctx context.Context, progress Progress) error {
 		if err != nil || placement == erased {
 			return cmp.Or(err, incomplete)
 		}
-		if err := c.eraseOnce(ctx, view.Timestamp, request, progress); err != nil {
+		if err := c.eraseOnce(ctx, timestamp, request, progress); err != nil {
 			return err
 		}
 		erased = placement
+	}
+}
+
+// waitForJobs waits for the jobs that can have read rows before timestamp, since their runs and files have copies.
+// It returns timestamp, or a later one by which those jobs had dropped the indexes that they abandoned.
+func (c *Client) waitForJobs(ctx context.Context, timestamp uint64, progress Progress) (uint64, error) {
+	if _, err := c.waitUntilUnreadable(ctx, timestamp, progress); err != nil {
+		return 0, err
+	}
+	var awaitedIDs []uint64
+	for isFirst := true; ; isFirst = false {
+		var jobs []*metapb.Job
+		if err := callMeta(ctx, func(ctx context.Context) (err error) { jobs, err = c.meta.ListJobs(ctx); return err }); err != nil {
+			return 0, err
+		}
+		var open *metapb.Job
+		for _, job := range jobs {
+			if isFirst && job.Kind != metapb.JobKind_JOB_KIND_BACKUP && (job.IsOpen() || job.EndTimestamp > timestamp) {
+				awaitedIDs = append(awaitedIDs, job.Id)
+			}
+			if job.IsOpen() && slices.Contains(awaitedIDs, job.Id) {
+				open = job
+			}
+		}
+		if len(awaitedIDs) == 0 {
+			return timestamp, nil
+		}
+		if open == nil {
+			view, err := c.getView(ctx)
+			return view.Timestamp, err
+		}
+		progress.report(fmt.Sprintf("waiting for job %d (%s)", open.Id, open.Description), 0, 1)
+		if err := wait.Sleep(ctx, 10*pollInterval); err != nil {
+			return 0, err
+		}
 	}
 }
 
@@ -76,13 +115,10 @@ func listDroppedFields(view *feed.View) (fields []*storepb.DroppedFields, tableN
 
 // eraseOnce sets the groups and the dropped indexes of request, and sends it to every store.
 func (c *Client) eraseOnce(ctx context.Context, timestamp uint64, request *storepb.EraseRequest, progress Progress) error {
-	const stage = "waiting for older snapshots and moves"
-	progress.report(stage, 0, 1)
-	view, err := c.waitUntilUnreadable(ctx, timestamp)
+	view, err := c.waitUntilUnreadable(ctx, timestamp, progress)
 	if err != nil {
 		return err
 	}
-	progress.report(stage, 1, 1)
 	request.Groups, request.DroppedIndexIds = nil, nil
 	for _, group := range view.Topology.Groups {
 		if group != nil {
@@ -150,7 +186,9 @@ func (c *Client) eraseOnStores(ctx context.Context, view *feed.View, request *st
 
 // waitUntilUnreadable returns a view after the GC watermark has reached timestamp, and after the moves that were
 // open then have ended. Dropped indexes are deleted by such moves.
-func (c *Client) waitUntilUnreadable(ctx context.Context, timestamp uint64) (*feed.View, error) {
+func (c *Client) waitUntilUnreadable(ctx context.Context, timestamp uint64, progress Progress) (*feed.View, error) {
+	const stage = "waiting for older snapshots and moves"
+	progress.report(stage, 0, 1)
 	for {
 		view, err := c.getView(ctx)
 		if err != nil {
@@ -170,5 +208,6 @@ func (c *Client) waitUntilUnreadable(ctx context.Context, timestamp uint64) (*fe
 	if err != nil {
 		return nil, err
 	}
+	progress.report(stage, 1, 1)
 	return c.getView(ctx)
 }

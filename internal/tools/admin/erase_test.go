@@ -2,7 +2,10 @@ package admin_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -12,6 +15,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metaclient"
+	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/data/encoding"
@@ -100,4 +104,25 @@ func TestEraseRemovesRowsOfIndexesWithoutRanges(t *testing.T) {
 	require.NoError(t, f.Erase(t.Context(), nil))
 	require.Empty(t, f.findText(leaked))
 	f.requireIntact()
+}
+
+func TestEraseWaitsForOpenJobsAndRemovesTheirRuns(t *testing.T) {
+	const copied = "Lf6nV3@g8.example"
+	f := newSettledFixture(t)
+	client := metaclient.New(f.newNode())
+	defer client.Close()
+	reply, err := client.BeginJob(t.Context(), &metapb.BeginJobRequest{Job: &metapb.Job{
+		Id: 1 << 20, Kind: metapb.JobKind_JOB_KIND_IMPORT, Key: "interrupted", State: metapb.JobState_JOB_STATE_SAMPLING, TimeoutSeconds: 3600,
+	}})
+	require.NoError(t, err)
+	directory := filepath.Join(f.cluster.Stores[0].DataDirectory, "runs", fmt.Sprint(reply.Job.Id))
+	require.NoError(t, os.MkdirAll(directory, 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "0.run"), []byte(copied), 0o600))
+	require.NoError(t, f.Erase(t.Context(), func(stage string, _, _ int) {
+		if strings.HasPrefix(stage, "waiting for job") {
+			_, err := client.UpdateJob(t.Context(), &metapb.UpdateJobRequest{JobId: reply.Job.Id, State: metapb.JobState_JOB_STATE_FAILED})
+			require.NoError(t, err)
+		}
+	}))
+	require.Empty(t, f.findText(copied))
 }
