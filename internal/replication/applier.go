@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxApplyBytes bounds one call of StateMachine.Apply.
-	maxApplyBytes = 4 << 20
+	maxApplyBytes = 1 << 20
 	// maxInlineApplyBytes bounds the work that the loop and TryApply do themselves.
 	maxInlineApplyBytes = 64 << 10
 	// maxBacklogBytes is how far a group may commit ahead of its background apply.

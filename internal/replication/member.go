@@ -326,7 +326,12 @@ func (m *member) finishReady() {
 }
 
 func (m *member) evictAppliedEntries() {
-	m.log.Evict(min(m.committed.Index, m.GetAppliedPosition().Index))
+	// A replica that applies more slowly than it receives reads its backlog from the disk.
+	if m.backlogBytes > maxAppendBytes {
+		m.log.Evict(m.committed.Index)
+	} else {
+		m.log.Evict(min(m.committed.Index, m.GetAppliedPosition().Index))
+	}
 }
 
 func (m *member) sendMessage(message *raftpb.Message) {

@@ -43,6 +43,8 @@ func (s *server) adaptPageCacheCapacity(ctx context.Context) {
 			setCapacity(capacityBytes - capacityStepBytes)
 			growthTime = time.Now().Add(capacityGrowthDelay)
 		}
+		s.isPageCacheMinimal.Store(capacityBytes == minBytes)
+		s.isMemoryScarce.Store(getHeadroomBytes() < minHeadroomBytes)
 		switch {
 		case capacityBytes == maxBytes:
 		case getHeadroomBytes() < minHeadroomBytes+capacityStepBytes:

@@ -6,11 +6,11 @@ import (
 	"log/slog"
 	"runtime/debug"
 	"runtime/metrics"
-	"time"
+	"sync/atomic"
 
 	"github.com/dustin/go-humanize"
 
-	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/store/disk"
 )
 
@@ -28,7 +28,6 @@ const (
 	fullBlockCacheBytes = 256 << 20
 	// A collection holds an only core for milliseconds, so the heap uses its share to make them rare.
 	heapGrowthPercent = 300
-	heapCheckInterval = 400 * time.Millisecond
 )
 
 // memoryPlan divides --memory-limit. Every part is touched only as it fills.
@@ -79,18 +78,45 @@ func (m memoryPlan) getRuntimeBytes() int64 {
 
 // limitHeap makes the garbage collector keep the heap within its share until ctx ends. If the live
 // objects alone come close to that, it raises the limit, since collecting without pause would free nothing.
-func (m memoryPlan) limitHeap(ctx context.Context) {
+func (m memoryPlan) limitHeap(ctx context.Context, isPageCacheMinimal *atomic.Bool) {
 	limitBytes := m.getRuntimeBytes()
 	previousLimitBytes := debug.SetMemoryLimit(limitBytes)
 	defer debug.SetMemoryLimit(previousLimitBytes)
 	previousPercent := debug.SetGCPercent(heapGrowthPercent)
 	defer debug.SetGCPercent(previousPercent)
-	liveBytes := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for range wait.Tick(ctx, heapCheckInterval) {
-		metrics.Read(liveBytes)
-		if neededBytes := max(m.getRuntimeBytes(), int64(liveBytes[0].Value.Uint64())*3/2); neededBytes != limitBytes {
-			limitBytes = neededBytes
-			debug.SetMemoryLimit(limitBytes)
+	collections := make(chan struct{}, 1)
+	signalCollections(ctx, collections)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-collections:
+			debug.SetMemoryLimit(m.chooseRuntimeLimit(readRuntimeUsage(), machine.GetResidentBytes(), isPageCacheMinimal.Load()))
 		}
 	}
+}
+
+// runtimeUsage describes the memory of the Go runtime. residentBytes includes the other two.
+type runtimeUsage struct{ liveBytes, overheadBytes, residentBytes int64 }
+
+func readRuntimeUsage() runtimeUsage {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+	}
+	metrics.Read(samples)
+	getBytes := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
+	residentBytes := getBytes(1) - getBytes(2)
+	return runtimeUsage{liveBytes: getBytes(0), overheadBytes: residentBytes - getBytes(3) - getBytes(4), residentBytes: residentBytes}
+}
+
+// chooseRuntimeLimit permits half as much garbage as there are live objects. Once the page cache cannot make space for that,
+// it permits only what the process has left, and at least an eighth.
+func (m memoryPlan) chooseRuntimeLimit(usage runtimeUsage, processBytes int64, isPageCacheMinimal bool) int64 {
+	limitBytes := usage.liveBytes * 3 / 2
+	if isPageCacheMinimal {
+		availableBytes := m.limitBytes - (processBytes - usage.residentBytes) - minHeadroomBytes - capacityStepBytes/2
+		limitBytes = min(limitBytes, max(availableBytes, usage.liveBytes*9/8+usage.overheadBytes))
+	}
+	return max(m.getRuntimeBytes(), limitBytes)
 }

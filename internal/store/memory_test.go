@@ -33,3 +33,13 @@ func TestCacheSizeWithoutMemoryLimitIsExact(t *testing.T) {
 		require.Equal(t, cacheBytes, planMemory(&Config{CacheBytes: cacheBytes, RowCachePercent: 10}, 4<<30).getCacheBytes())
 	}
 }
+
+func TestGarbageGetsOnlyTheMemoryThatIsLeft(t *testing.T) {
+	const mebibyte = 1 << 20
+	plan := planMemory(&Config{MemoryLimitBytes: 256 * mebibyte}, 1<<40)
+	usage := runtimeUsage{liveBytes: 120 * mebibyte, overheadBytes: 10 * mebibyte, residentBytes: 150 * mebibyte}
+	require.EqualValues(t, 180*mebibyte, plan.chooseRuntimeLimit(usage, 230*mebibyte, false))
+	require.EqualValues(t, 156*mebibyte, plan.chooseRuntimeLimit(usage, 230*mebibyte, true))
+	require.EqualValues(t, 145*mebibyte, plan.chooseRuntimeLimit(usage, 300*mebibyte, true))
+	require.Equal(t, plan.getRuntimeBytes(), plan.chooseRuntimeLimit(runtimeUsage{liveBytes: mebibyte}, 300*mebibyte, true))
+}

@@ -54,6 +54,10 @@ type server struct {
 	limiter  diskspace.Limiter
 	// waitingWriteBytes is the size of the write requests that wait before they are logged.
 	waitingWriteBytes atomic.Int64
+	// bulkWindows has a *bulkWindow by bulkWindowKey.
+	bulkWindows sync.Map
+	// isMemoryScarce means that the process is near its limit, although the page cache has shrunk.
+	isMemoryScarce, isPageCacheMinimal atomic.Bool
 	// spaceTimedOutAt is when a write last waited for disk space in vain.
 	spaceTimedOutAt atomic.Pointer[time.Time]
 	// tasks counts the goroutines that use db and that neither node nor host waits for.
@@ -86,7 +90,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	result := make(chan error, 1)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go s.memory.limitHeap(ctx)
+	go s.memory.limitHeap(ctx, &s.isPageCacheMinimal)
 	walkPacer := s.db.NewTaskPacer()
 	go s.space.Run(ctx, walkPacer.PauseIfDue)
 	go s.runBallastUpdates(ctx)

@@ -49,6 +49,7 @@ func (s *server) admitWrite(w *write, request []byte) (writeConditions, error) {
 	}
 	writes := findWrites(request)
 	use := getSpaceUse(writes)
+	conditions.needsCapacity = conditions.needsCapacity || hasManyWrites(writes)
 	if use == addsData && w.replica.LacksSpace() {
 		if !s.waitsForSpace(len(request)) {
 			return conditions, errLacksSpace
@@ -94,7 +95,11 @@ func addSpillDecision(replica *replication.Replica, command []byte) []byte {
 }
 
 func (s *server) getIntentMemoryPercent(pendingBytes int64) uint32 {
-	return uint32(100 * (s.engine.IntentMemory.GetIntentBytes() + pendingBytes) / s.memory.getIntentBytes())
+	percent := uint32(100 * (s.engine.IntentMemory.GetIntentBytes() + pendingBytes) / s.memory.getIntentBytes())
+	if s.isMemoryScarce.Load() {
+		return max(percent, scarceMemoryPercent)
+	}
+	return percent
 }
 
 // proposeAfterConditions logs w on another goroutine, unless too many writes wait.
@@ -140,11 +145,17 @@ func (s *server) waitAndPropose(w *write, conditions writeConditions) (err error
 	return err
 }
 
-// proposeBulk logs a large command once compactions and the log have capacity for it. If they have none
+// proposeBulk logs a large command once its window, compactions and the log have capacity for it. If they have none
 // within bulkWriteTimeout, it returns replication.ErrOverloaded.
 func (s *server) proposeBulk(ctx context.Context, replica *replication.Replica, command []byte, use spaceUse) (replication.Position, []byte, error) {
 	waitContext, cancel := context.WithTimeout(ctx, bulkWriteTimeout)
 	defer cancel()
+	isMemoryScarce := func() bool { return replica.GetMemoryPercent() >= scarceMemoryPercent }
+	leaveWindow, err := s.getBulkWindow(replica.GroupID(), command).admitCommand(waitContext, command, isMemoryScarce)
+	if err != nil {
+		return replication.Position{}, nil, replication.ErrOverloaded
+	}
+	defer leaveWindow()
 	for start := time.Now(); s.db.WaitForCapacity(waitContext) == nil && waitContext.Err() == nil; {
 		if use == addsData && replica.LacksSpace() {
 			if time.Since(start) > spaceTimeout {

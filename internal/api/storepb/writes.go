@@ -97,3 +97,6 @@ func NextWrite(writes []byte) (write Write, rest []byte, err error) {
 	}
 	return write, input.GetRest(), nil
 }
+
+// TargetPrepareKeyCount is the number of keys in each prepare of a large write. A group applies one at a time.
+const TargetPrepareKeyCount = 2 << 10

@@ -13,9 +13,10 @@ const (
 	// A request examines pageKeyCount keys more than it can name, and a bulk request bulkKeyCount more.
 	pageKeyCount = 4 << 10
 	bulkKeyCount = 256 << 10
-	// maxDataBytes caps a reply, unless its first entry is larger.
-	maxDataBytes = 1 << 20
-	idLength     = 8
+	// A reply has at most a replyBufferShare of Config.BufferBytes within these bounds, unless its first entry is larger.
+	minDataBytes, maxDataBytes = 128 << 10, 1 << 20
+	replyBufferShare           = 64
+	idLength                   = 8
 )
 
 // requestHandler receives the read requests of one connection.
@@ -32,7 +33,7 @@ func (h *requestHandler) HandleMessage(message []byte) error {
 		return err
 	}
 	r.conn, r.arrivedAt = h.conn, h.conn.GetArrivalTime()
-	r.limits = Limits{KeyCount: len(message) + pageKeyCount, DataBytes: maxDataBytes}
+	r.limits = Limits{KeyCount: len(message) + pageKeyCount, DataBytes: int(min(max(h.service.config.BufferBytes/replyBufferShare, minDataBytes), maxDataBytes))}
 	if r.header.Bulk {
 		r.limits.KeyCount = len(message) + bulkKeyCount
 		r.path = pathBulk

@@ -78,7 +78,7 @@ func (l *longRequest) tryAnswer(key requestKey) (isAnswered bool, err error) {
 		return false, err
 	}
 	defer l.releaseAdmission()
-	buffer := bytepool.Acquire(min(r.header.MaxBytes, maxDataBytes) + len(r.message))
+	buffer := bytepool.Acquire(min(r.header.MaxBytes, r.limits.DataBytes) + len(r.message))
 	defer buffer.Release()
 	r.reply = append(buffer.Data, r.reply...)
 	defer r.releaseBuffers()

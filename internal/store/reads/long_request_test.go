@@ -72,3 +72,11 @@ func TestFilterOfOneRowYieldsItsCoreAndIsCancelled(t *testing.T) {
 	require.Eventually(t, func() bool { return getMetric(t, "cancelled_reads_total", "") > initialCount }, time.Minute, time.Millisecond)
 	require.Empty(t, f.replies)
 }
+
+func TestReplyIsASmallPartOfTheBuffers(t *testing.T) {
+	const bufferBytes = 16 << 20
+	f := newFixture(t, fixtureOptions{rowCount: 50_000, getText: getShortText, bufferBytes: bufferBytes})
+	result := f.readItems(readwire.Header{Bulk: true}, buildSpan(0, 50_000))[0]
+	require.Equal(t, readwire.Resume, result.Code)
+	require.InDelta(t, bufferBytes/replyBufferShare, len(result.Data), 100)
+}

@@ -58,7 +58,9 @@ func (f readFixture) testQueuedRequestTimesOut(t *testing.T) {
 	client := kvtest.OpenClient(t, f.cluster, proxy, kv.Config{UnavailableTimeout: time.Second, HedgeDelay: time.Minute, DisableHotCache: true})
 	reader, otherReader := kvtest.BeginReader(t, client), kvtest.BeginReader(t, client)
 	var requestCount atomic.Int32
-	proxy.InjectIntoReads(func(string) kvtest.Fault { return kvtest.Fault{IsDropped: requestCount.Add(1) == 1} })
+	proxy.InjectIntoReads(func(string) kvtest.Fault {
+		return kvtest.Fault{IsDropped: requestCount.Add(1) == 1, Delay: 5 * time.Millisecond}
+	})
 	queued := f.startOnePoint(reader, false)
 	defer queued.Release()
 	deadline := time.Now().Add(kvtest.WaitTimeout)

@@ -190,6 +190,11 @@ func (f *flush) buildRequests(view *metaclient.View) ([]*writeRequest, error) {
 	if err := buffer.sortAndCollapse(); err != nil {
 		return nil, err
 	}
+	// One request is atomic, which spares deadlocks. If there are several anyway, short ones delay other writers less.
+	maxKeyCount := len(buffer.writes)
+	if len(buffer.data) > 2*targetRequestBytes {
+		maxKeyCount = storepb.TargetPrepareKeyCount
+	}
 	var requests []*writeRequest
 	openRequests := map[uint32]*writeRequest{}
 	var owner rangemap.Range
@@ -205,11 +210,12 @@ func (f *flush) buildRequests(view *metaclient.View) ([]*writeRequest, error) {
 			}
 			current = openRequests[owner.GroupID]
 		}
-		if current == nil || len(current.writes) >= targetRequestBytes {
+		if current == nil || len(current.writes) >= targetRequestBytes || current.addedCount >= maxKeyCount {
 			current = &writeRequest{groupID: owner.GroupID, routeVersion: view.Timestamp}
 			openRequests[owner.GroupID], requests = current, append(requests, current)
 		}
 		current.writes = storepb.AppendWrite(current.writes, write.kind, key, buffer.getValue(write))
+		current.addedCount++
 	}
 	return requests, nil
 }

@@ -19,7 +19,9 @@ type writeRequest struct {
 	groupID      uint32
 	routeVersion uint64
 	// writes are packed in key order.
-	writes     []byte
+	writes []byte
+	// addedCount is the number of writes with which the request was built.
+	addedCount int
 	skipLocked *storepb.SkipLocked
 	// outcome is the last answer of the group.
 	outcome *storepb.Outcome

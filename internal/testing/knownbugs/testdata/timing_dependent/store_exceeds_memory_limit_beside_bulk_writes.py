@@ -2,14 +2,14 @@
 
 Four sessions insert and update 200,000 rows each, while 32 sessions scan another table.
 Expected: every store stays within --memory-limit=128MiB. Statements may slow down or be refused.
-Actual: the peak resident memory of the stores is above the limit.
+Actual: the peak resident memory of the stores is a few MiB above the limit, usually not within the first 30 s.
 --control writes 2,000 rows per session.
 """
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import *
 
-LIMIT_MIB, WRITER_COUNT, READER_COUNT, DURATION_SECONDS = 128, 4, 32, 30
+LIMIT_MIB, WRITER_COUNT, READER_COUNT, DURATION_SECONDS = 128, 4, 32, 150
 ROW_COUNT = 2000 if IS_CONTROL else 200_000
 FLAGS = [f"--store-flag=--memory-limit={LIMIT_MIB}MiB", "--store-flag=--settle-delay=1s", "--meta-flag=--gc-delay=500ms"]
 stop_event = threading.Event()
