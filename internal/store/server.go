@@ -90,7 +90,10 @@ func Run(ctx context.Context, config Config) (err error) {
 	result := make(chan error, 1)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go s.memory.limitHeap(ctx, &s.isPageCacheMinimal)
+	// Simulated stores share one process, whose collections happen outside their clock.
+	if config.Network == nil {
+		go s.memory.limitHeap(ctx, &s.isPageCacheMinimal)
+	}
 	walkPacer := s.db.NewTaskPacer()
 	go s.space.Run(ctx, walkPacer.PauseIfDue)
 	go s.runBallastUpdates(ctx)
