@@ -128,6 +128,9 @@ func (t *Transaction) UseTable(id uint32, version uint64) {
 	}
 }
 
+// ForgetStatementTables undoes the UseTable calls of the current statement, which has neither written nor locked a key.
+func (t *Transaction) ForgetStatementTables() { t.tables = t.tables[:t.statement.start.tableCount] }
+
 // CheckTableVersions fails with 40001 if the catalog of the reader's snapshot rules out the commit. Its indexes may
 // lack the transaction's writes.
 func (t *Transaction) CheckTableVersions() error {

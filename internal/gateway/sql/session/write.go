@@ -93,7 +93,8 @@ func (p *portal) runWrites(plan *cachedPlan, holdsRows, isLast bool) error {
 	if plan.Mutation != nil {
 		execution.Observer = p.transaction.ObserveRows(plan.Mutation.Table)
 	}
-	for p.rowCount = 0; ; {
+	p.rowCount = 0
+	for isFirstRow := true; ; isFirstRow = false {
 		row, err := p.query.Next(p.getContext())
 		if err == nil && row != nil {
 			err = p.applyRow(execution, row, holdsRows)
@@ -104,9 +105,14 @@ func (p *portal) runWrites(plan *cachedPlan, holdsRows, isLast bool) error {
 		if err := p.backend.GetCancellation(); err != nil {
 			return err
 		}
-		if row == nil {
-			return p.endWrites(isLast)
+		if row != nil {
+			continue
 		}
+		// A foreign key's statement also relies on the absence of rows, and a plan with Locks may have locked some.
+		if isFirstRow && !p.isInternal && len(plan.Locks) == 0 {
+			p.transaction.GetWrites().ForgetStatementTables()
+		}
+		return p.endWrites(isLast)
 	}
 }
 

@@ -52,6 +52,8 @@ func TestConcurrentSchemaChanges(t *testing.T) {
 	runPairTests(t, map[string]func(clientPair){
 		"ROLLBACK TO removes a table's write fence":       testRollbackRemovesFence,
 		"other changes of a table wait for a migration":   testChangeWaitsForMigration,
+		"a truncated row is no duplicate":                 testTruncatedRowIsNoDuplicate,
+		"an update of no row tolerates a schema change":   testEmptyUpdateToleratesChange,
 		"a writer waits for a migration":                  testWriterWaitsForMigration,
 		"a migration fails if its copy missed a write":    testCopyMissesWrite,
 		"a migration without a copy ignores writes":       testMigrationWithoutCopy,
@@ -111,6 +113,28 @@ func testChangeWaitsForMigration(c clientPair) {
 		c.first.MustRun(beginReadCommitted + "ALTER TABLE items ADD note text")
 		c.expectAfterWait(c.second, change, expected, func() { c.first.MustRun("COMMIT") })
 		c.second.Expect("SELECT id FROM items WHERE note IS NULL", "1")
+	}
+}
+
+func testTruncatedRowIsNoDuplicate(c clientPair) {
+	for change, expected := range map[string]string{"TRUNCATE items": "ERROR 40001", "ALTER TABLE items ADD note text": "ERROR 23505"} {
+		c.first.MustRun(createItems)
+		c.first.MustRun(beginFixedSnapshot)
+		c.second.MustRun(change)
+		c.first.Expect("INSERT INTO items VALUES (1, 1)", expected)
+		c.first.MustRun("ROLLBACK")
+	}
+}
+
+func testEmptyUpdateToleratesChange(c clientPair) {
+	const updateNoRow = "UPDATE items SET amount = 0 WHERE id = 9; "
+	for writes, expected := range map[string]string{
+		updateNoRow: "COMMIT", updateNoRow + insertItem: "ERROR 40001", insertItem + ";" + updateNoRow: "ERROR 40001",
+	} {
+		c.first.MustRun(createItems + ";" + createFamily)
+		c.first.MustRun(beginReadCommitted + "INSERT INTO parents VALUES (3); " + writes)
+		c.second.MustRun("CREATE INDEX ON items (amount)")
+		c.first.Expect("COMMIT", expected)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
@@ -93,7 +94,9 @@ func (t *Transaction) ReserveWriteMemory(ctx context.Context) error {
 // ConvertWriteError turns an error about a key into one about its table or index.
 func (t *Transaction) ConvertWriteError(err error) error {
 	if duplicate, isDuplicate := errors.AsType[*kv.KeyExistsError](err); isDuplicate {
-		if table := t.findWrittenTable(duplicate.Key); table != nil {
+		if table := t.findWrittenTable(duplicate.Key); table != nil && t.isIndexReplaced(table, encoding.GetIndexID(duplicate.Key)) {
+			return sqlerror.Newf(pgerrcode.SerializationFailure, `table "%s" was changed by a concurrent transaction`, table.Name)
+		} else if table != nil {
 			return mutation.NewUniqueViolation(table, duplicate.Key, duplicate.Value)
 		}
 	}
@@ -101,6 +104,15 @@ func (t *Transaction) ConvertWriteError(err error) error {
 		return sqlerror.Newf(pgerrcode.LockNotAvailable, `could not obtain lock on row in relation "%s"`, t.findWrittenTable(locked.Key).Name)
 	}
 	return err
+}
+
+// isIndexReplaced reports whether another transaction has dropped an index of table, whose entries then prove no duplicate.
+func (t *Transaction) isIndexReplaced(table *catalog.Table, indexID uint32) bool {
+	if t.schemaChanges != nil && t.schemaChanges.HasChanged(table) {
+		return false
+	}
+	latest := t.services.Client.Mirror.GetLatestView().Catalog.GetTable(table.ID)
+	return !slices.ContainsFunc(latest.GetIndexes(), func(index *metapb.Index) bool { return index.Id == indexID })
 }
 
 func (t *Transaction) findWrittenTable(key []byte) *catalog.Table {
