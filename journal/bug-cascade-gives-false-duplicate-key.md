@@ -6,5 +6,7 @@
 - **Fix:** If an action violates a constraint, and the order could matter, the actions are undone and repeated row by row.
 - **Test:** `sql/mutation/testdata/foreign_key_actions.sql`: "The actions succeed only row by row".
 - **Cost:** 8 bytes for each key with an action. A real violation is reported later, after one statement for each earlier row and
-  action. Not timed.
+  action.
+  That happens only if another action can change the child. A script that reached the limit took 26 s on a shared machine, and 10 s
+  with 200 parents, both with the start of the servers.
 - **Remains:** Beyond 2,048 such statements, or 1 MiB of keys, the first error stands.

@@ -29,7 +29,7 @@ type actionRun struct {
 	checks      []*batch
 	actionCount int
 	isRowByRow  bool
-	// mayDependOnOrder reports that an action has had several keys while there was another action.
+	// mayDependOnOrder reports that an action has had several keys while another could change the violating rows.
 	mayDependOnOrder bool
 }
 
@@ -42,6 +42,14 @@ type actionSource struct {
 }
 
 func hasAction(b *batch) bool { return b.getAction() != catalog.NoAction }
+
+// hasOtherAction reports whether another constraint of the batch's child has an action that changes its rows.
+func hasOtherAction(b *batch) bool {
+	changesRows := func(action catalog.Action) bool { return action != catalog.NoAction && action != catalog.Restrict }
+	return slices.ContainsFunc(b.Child.ForeignKeys, func(key catalog.ForeignKey) bool {
+		return key.Name != b.Name && (changesRows(key.OnDelete) || changesRows(key.OnUpdate))
+	})
+}
 
 func (r *actionRun) runActions() error {
 	if r.changes.sizeBytes > maxRepeatedBytes || !slices.ContainsFunc(r.changes.batches, hasAction) {
@@ -89,7 +97,7 @@ func (r *actionRun) runBatches(pending []*batch) error {
 		}
 		further, err := b.runAction(r.host, moves)
 		if err != nil {
-			r.mayDependOnOrder = hasSeveralKeys && (batchCount > 1 || slices.ContainsFunc(pending[1:], hasAction))
+			r.mayDependOnOrder = hasSeveralKeys && hasOtherAction(b) && (batchCount > 1 || slices.ContainsFunc(pending[1:], hasAction))
 			return err
 		}
 		q.sizeBytes += further.GetSizeBytes() - b.sizeBytes

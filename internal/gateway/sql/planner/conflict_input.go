@@ -32,7 +32,7 @@ func (b *binder) newConflictGuard(s *scope, condition expr.Expr, buildKeyTest fu
 func trackExistingRow(table *logical.Table) expr.Expr {
 	index, row := table.GetPrimaryIndex(), make([]expr.Expr, len(table.Columns))
 	for position := range row {
-		row[position] = expr.NewConstant(types.Null, table.Table.Columns[position].Type)
+		row[position] = expr.NewConstant(types.Null, table.Columns[position].Type)
 	}
 	for _, position := range index.ListKeyPositions() {
 		row[position] = table.GetColumn(position)
