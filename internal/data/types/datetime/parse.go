@@ -185,7 +185,7 @@ func (l *literal) scanWord(input *scanner) error {
 		if l.specialWord != "" {
 			return ErrSyntax
 		}
-		l.specialWord = word
+		l.specialWord, input.rest = word, strings.TrimPrefix(input.rest, "()")
 		return nil
 	case "bc", "ad":
 		l.isBC = word == "bc"

@@ -70,6 +70,9 @@ func (t *Table) formatColumn(c *Column) string {
 	if c.Collation != "" {
 		definition += " COLLATE " + QuoteName(c.Collation)
 	}
+	if c.NotNullName != "" {
+		definition += " CONSTRAINT " + QuoteName(c.NotNullName)
+	}
 	if c.NotNull {
 		definition += " NOT NULL"
 	}

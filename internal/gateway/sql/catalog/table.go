@@ -50,6 +50,8 @@ type Column struct {
 	// TypeID is the object that defines Type, or 0 for a built-in type.
 	TypeID  uint32 `json:"type_id,omitempty"`
 	NotNull bool   `json:"not_null,omitempty"`
+	// NotNullName is the name that the NOT NULL constraint was declared with, or empty.
+	NotNullName string `json:"not_null_name,omitempty"`
 	// Collation is "C" or "POSIX", under which only ASCII characters are letters, or empty for the default.
 	Collation string `json:"collation,omitempty"`
 	// Default is the SQL text of the DEFAULT expression, or empty.
@@ -66,6 +68,14 @@ type Column struct {
 	Hidden    bool   `json:"hidden,omitempty"`
 	IsDropped bool   `json:"dropped,omitempty"`
 	Comment   string `json:"comment,omitempty"`
+}
+
+// FindNotNullColumn returns the column whose NOT NULL constraint has constraintName, or nil.
+func (t *Table) FindNotNullColumn(constraintName string) *Column {
+	if position := slices.IndexFunc(t.Columns, func(c Column) bool { return !c.Hidden && c.NotNullName == constraintName }); position >= 0 {
+		return &t.Columns[position]
+	}
+	return nil
 }
 
 // Check is a CHECK constraint.

@@ -46,6 +46,9 @@ func (s *statement) runAlterCommand(table *catalog.Table, command *pg.AlterTable
 		if dropsPrimaryKey(table, command) {
 			return cmp.Or(s.dropPrimaryKey(table), s.dropGroupingViews(table, command), s.dropDependents(before, command.Behavior))
 		}
+		if column := table.FindNotNullColumn(command.Name); column != nil && !isConstraintNameTaken(table, command.Name) {
+			return s.changeNotNull(table, column.Name, false)
+		}
 		err = s.dropConstraint(next, command.Name, command.MissingOk)
 	case pg.AlterTableType_AT_ValidateConstraint:
 		if check := table.FindCheck(command.Name); check != nil && check.IsNotValid {
@@ -148,7 +151,9 @@ func (s *statement) changeNotNull(table *catalog.Table, name string, isNotNull b
 	if needsScan && s.isAlone {
 		return s.setNotNullOnline(table, positions[0])
 	}
-	column.NotNull = isNotNull
+	if column.NotNull = isNotNull; !isNotNull {
+		column.NotNullName = ""
+	}
 	s.replaceTable(table, next, false)
 	if !needsScan {
 		return nil

@@ -1,10 +1,13 @@
 package ddl
 
 import (
+	"cmp"
+
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
@@ -49,6 +52,9 @@ func (s *statement) addColumn(table *catalog.Table, node *pg.ColumnDef) (constra
 			isDeclaredNullable = true
 		case pg.ConstrType_CONSTR_NOTNULL:
 			column.NotNull = true
+			if s.manager.client.Node.GetClusterVersion() >= version.Integrity {
+				column.NotNullName = cmp.Or(column.NotNullName, constraint.Conname)
+			}
 		case pg.ConstrType_CONSTR_DEFAULT, pg.ConstrType_CONSTR_IDENTITY:
 			err = s.addDefault(&column, constraint)
 		case pg.ConstrType_CONSTR_PRIMARY, pg.ConstrType_CONSTR_UNIQUE, pg.ConstrType_CONSTR_CHECK, pg.ConstrType_CONSTR_FOREIGN:

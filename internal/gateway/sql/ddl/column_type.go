@@ -47,6 +47,15 @@ func (s *statement) bindTypeChange(table *catalog.Table, name string, node *pg.C
 // changeColumnTypes changes only the descriptor if that keeps all values and index entries, and otherwise rewrites the
 // table once. Every conversion reads the row of original, the table before the statement.
 func (s *statement) changeColumnTypes(original, table *catalog.Table, changes []typeChange) error {
+	for _, change := range changes {
+		// A serial column keeps its sequence as an ordinary default, which suits any type.
+		if column := &table.Columns[change.position]; column.SequenceObject.IsSerial && !column.Hidden && !change.column.Type.IsInteger() {
+			if err := s.detachSequence(s.schema.GetObject(column.GetSequenceID()), pgerrcode.InvalidParameterValue); err != nil {
+				return err
+			}
+			table, _ = s.schema.GetTable(table.GetKey())
+		}
+	}
 	next := table.Clone()
 	for _, change := range changes {
 		if err := s.applyTypeChange(table, next, change); err != nil {

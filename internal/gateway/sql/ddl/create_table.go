@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
@@ -60,6 +61,7 @@ func (s *statement) createTable(node *pg.CreateStmt) (err error) {
 	if err != nil {
 		return err
 	}
+	constraints = mergeNamedKeys(constraints)
 	if err := s.addPrimaryKey(table, constraints, node.Options); err != nil {
 		return err
 	}
@@ -126,6 +128,34 @@ func checkConstraintClauses(constraint *pg.Constraint) error {
 	return nil
 }
 
+// mergeNamedKeys replaces each named UNIQUE constraint that repeats an unnamed key by giving that its name. Two named ones
+// both remain, since dumps of earlier releases declare them so.
+func mergeNamedKeys(constraints []tableConstraint) []tableConstraint {
+	for i := 0; i < len(constraints); i++ {
+		named := constraints[i]
+		if named.Contype != pg.ConstrType_CONSTR_UNIQUE || named.Conname == "" || len(named.Options) > 0 {
+			continue
+		}
+		repeats := func(kind pg.ConstrType) func(tableConstraint) bool {
+			return func(other tableConstraint) bool {
+				return other.Contype == kind && other.Conname == "" && slices.Equal(other.keyNames, named.keyNames) &&
+					slices.Equal(listNames(other.Including), listNames(named.Including))
+			}
+		}
+		index := slices.IndexFunc(constraints, repeats(pg.ConstrType_CONSTR_PRIMARY))
+		if index < 0 {
+			index = slices.IndexFunc(constraints[:i], repeats(pg.ConstrType_CONSTR_UNIQUE))
+		}
+		if index >= 0 {
+			constraints[index].Constraint = proto.CloneOf(constraints[index].Constraint)
+			constraints[index].Conname = named.Conname
+			constraints = slices.Delete(constraints, i, i+1)
+			i--
+		}
+	}
+	return constraints
+}
+
 func newMultiplePrimaryKeysError(table *catalog.Table) error {
 	return sqlerror.Newf(pgerrcode.InvalidTableDefinition, `multiple primary keys for table "%s" are not allowed`, table.Name)
 }
@@ -157,6 +187,15 @@ func (s *statement) addHiddenKey(table *catalog.Table, options []*pg.Node) error
 	index := &catalog.Index{Unique: true, KeyColumns: []catalog.KeyColumn{{Position: len(table.Columns)}}}
 	table.Columns = append(table.Columns, column)
 	return s.addNewIndex(table, index, s.chooseIndexName(table, nil, hiddenKeyName), options)
+}
+
+// checkHiddenKeyName refuses a relation name that the index of a hidden key has, which no catalog shows as taken.
+func (s *statement) checkHiddenKeyName(schema, name string) error {
+	if table, index := s.schema.FindIndex(catalog.JoinName(schema, name)); index != nil && table.GetIndexedColumn(index.KeyColumns[0].Position).Hidden {
+		return sqlerror.NewUnsupported(`a relation named like the hidden key of table "` + table.Name + `"`).
+			WithHint("Rename the key with ALTER INDEX " + catalog.QuoteName(name) + " RENAME TO.")
+	}
+	return nil
 }
 
 func (s *statement) addUniqueConstraint(table *catalog.Table, constraint tableConstraint) error {

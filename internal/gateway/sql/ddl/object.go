@@ -120,6 +120,9 @@ func (s *statement) newProperties(kind catalog.Kind, name *pg.RangeVar) (propert
 	if kind.IsInSchema() {
 		properties.Schema, err = s.schema.GetCreationSchema(name.Schemaname)
 	}
+	if err == nil && kind.IsInSchema() && kind != catalog.KindType {
+		err = s.checkHiddenKeyName(properties.Schema, name.Relname)
+	}
 	if err == nil && s.schema.HasName(kind, catalog.JoinName(properties.Schema, name.Relname)) {
 		err = kind.NewDuplicateError(name.Relname)
 	}

@@ -47,7 +47,9 @@ func (s *statement) renameObject(node *pg.RenameStmt) error {
 
 func (s *statement) renameTablePart(node *pg.RenameStmt) error {
 	table, err := s.resolveTable(node.Relation)
-	switch {
+	switch entry, _ := s.schema.ResolveRelation(node.Relation.Schemaname, node.Relation.Relname); {
+	case entry != nil && entry.GetKind() == catalog.KindView && node.RenameType == pg.ObjectType_OBJECT_COLUMN:
+		return sqlerror.NewUnsupported("renaming a column of a view")
 	case err != nil:
 		return s.skipIfUndefined(err, node.MissingOk)
 	case node.RenameType == pg.ObjectType_OBJECT_COLUMN:
@@ -167,6 +169,8 @@ func (s *statement) renameConstraint(table *catalog.Table, oldName, newName stri
 	switch index, check, key := next.FindIndex(oldName), next.FindCheck(oldName), next.FindForeignKey(oldName); {
 	case index != nil && index.IsConstraint:
 		return s.renameIndex(table, oldName, newName)
+	case key == nil && check == nil && next.FindNotNullColumn(oldName) != nil && !isConstraintNameTaken(table, newName):
+		next.FindNotNullColumn(oldName).NotNullName = newName
 	case key == nil && (check == nil || check.IsPending()):
 		return newUndefinedConstraintError(table, oldName)
 	case isConstraintNameTaken(table, newName):

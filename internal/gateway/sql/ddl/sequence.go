@@ -138,6 +138,7 @@ func (s *statement) changeSequence(changed *catalog.Sequence, options []*pg.Node
 }
 
 func applySequenceOptions(target *catalog.Sequence, options []*pg.Node) (err error) {
+	previous := *target
 	for _, element := range options {
 		switch option := element.GetDefElem(); option.Defname {
 		case "start":
@@ -157,6 +158,13 @@ func applySequenceOptions(target *catalog.Sequence, options []*pg.Node) (err err
 				return sqlerror.New(pgerrcode.InvalidParameterValue, "sequence type must be smallint, integer, or bigint")
 			}
 			target.SizeBytes = int(valueType.Size())
+			// A bound that was the limit of the previous type follows the type. The same pointer means that no option has set it.
+			if limit := previous.GetTypeMaximum(); target.Max != nil && target.Max == previous.Max && *target.Max == limit {
+				target.Max = new(target.GetTypeMaximum())
+			}
+			if limit := previous.GetTypeMaximum(); target.Min != nil && target.Min == previous.Min && *target.Min == -limit-1 {
+				target.Min = new(-target.GetTypeMaximum() - 1)
+			}
 		case "cache", "restart", ownedByOption:
 			// Gateways size their reservations themselves, and the callers apply the other two.
 		default:

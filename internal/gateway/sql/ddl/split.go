@@ -3,6 +3,7 @@ package ddl
 import (
 	"bytes"
 	"math/bits"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -52,6 +53,9 @@ type splitOptions struct {
 	rangeCount, low, high int64
 }
 
+// ignoredOptionPattern matches PostgreSQL's storage parameters, which have no meaning for an LSM tree and no effect on results.
+var ignoredOptionPattern = regexp.MustCompile(`^(fillfactor|deduplicate_items|parallel_workers|toast_tuple_target|(log_auto|auto)?vacuum_\w+)$`)
+
 // applyIndexOptions sets the bucket count of index, and returns its split keys in key order.
 func (s *statement) applyIndexOptions(table *catalog.Table, index *catalog.Index, options []*pg.Node) ([][]byte, error) {
 	keyType := table.GetKeyType(index.KeyColumns[0])
@@ -66,10 +70,10 @@ func (s *statement) applyIndexOptions(table *catalog.Table, index *catalog.Index
 			split.points, err = appendSplitPoints(split.points, FormatOptionValue(option.Arg), keyType, &s.evaluation.Environment)
 		case "hash_buckets":
 			index.BucketCount, err = parseBucketCount(option)
-		case "fillfactor":
-			// It has no meaning for an LSM tree, and no effect on results.
 		default:
-			err = sqlerror.Newf(pgerrcode.InvalidParameterValue, `unrecognized parameter "%s"`, option.Defname)
+			if !ignoredOptionPattern.MatchString(option.Defname) {
+				err = sqlerror.Newf(pgerrcode.InvalidParameterValue, `unrecognized parameter "%s"`, option.Defname)
+			}
 		}
 		if err != nil {
 			return nil, err

@@ -42,6 +42,21 @@ func listDefaults(table *numberedTable) []attribute {
 	return slices.DeleteFunc(listColumns(table), func(a attribute) bool { return a.column.Default == "" && !a.column.SequenceObject.IsSerial })
 }
 
+// formatDefault writes an interval constant in the session's IntervalStyle, in which clients parse it.
+func (o *Objects) formatDefault(column *catalog.Column) string {
+	text := o.catalog.FormatDefault(column)
+	if literal, typeName, isCast := strings.Cut(text, "'::"); isCast && o.hasISOIntervals && typeName == column.Type.String() && column.Type.Base() == types.Interval {
+		environment := &types.Environment{HasISOIntervals: true}
+		if value, err := types.ParseText(column.Type, strings.TrimPrefix(literal, "'"), environment); err == nil {
+			return "'" + string(types.GetOutputFunc(column.Type, types.TextFormat)(nil, value, environment)) + "'::" + typeName
+		}
+	}
+	return text
+}
+
+// collationOIDs has PostgreSQL's OIDs. The default collation has none here, as in pg_type.
+var collationOIDs = map[string]int{"C": 950, "POSIX": 951}
+
 var relationKinds = map[catalog.Kind]string{catalog.KindTable: "r", catalog.KindView: "v", catalog.KindSequence: "S"}
 
 func describeClass(o object) row {
@@ -64,6 +79,7 @@ func describeAttribute(a attribute) row {
 	result := row{
 		"attrelid": newInt(a.getOID()), "attname": types.NewText(column.Name), "attnum": newInt(a.number),
 		"atttypid": newInt(column.Type.OID()), "attlen": newInt(column.Type.Size()), "atttypmod": newInt(column.Type.Modifier()),
+		"attcollation": newInt(collationOIDs[column.Collation]),
 	}
 	if a.index == nil {
 		result["attnotnull"], result["atthasdef"] = types.NewBool(column.NotNull), types.NewBool(column.Default != "" || column.SequenceObject.IsSerial)

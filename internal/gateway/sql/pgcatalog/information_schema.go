@@ -65,7 +65,7 @@ func describeStandardColumn(objects *Objects, a attribute) row {
 	column := a.column
 	result := row{
 		"table_name": types.NewText(a.getName()), "column_name": types.NewText(column.Name),
-		"ordinal_position": newInt(a.number), "column_default": newOptionalText(objects.catalog.FormatDefault(column)),
+		"ordinal_position": newInt(a.number), "column_default": newOptionalText(objects.formatDefault(column)),
 		"is_nullable":    newYesOrNo(!column.NotNull),
 		"collation_name": newOptionalText(column.Collation),
 	}

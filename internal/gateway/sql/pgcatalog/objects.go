@@ -103,6 +103,8 @@ type Objects struct {
 	*relationIndex
 	// IsInStoredText spares the reader of a view the privileges that its names need.
 	IsInStoredText bool
+	// hasISOIntervals is the IntervalStyle of the session that scans a relation.
+	hasISOIntervals bool
 }
 
 type relationIndex struct {

@@ -19,9 +19,11 @@ var relations = map[string]*Relation{
 	"pg_auth_members": membersRelation,
 	"pg_tablespace":   newConstantRelation("oid oid 1663, spcname text pg_default, spcowner oid 10", row{}),
 	"pg_am":           newConstantRelation("oid oid, amname text btree", row{"oid": newInt(btreeOID)}),
-	"pg_opclass":      operatorClassesRelation,
-	"pg_type":         typeRelation,
-	"pg_enum":         enumRelation,
+	"pg_collation": newConstantRelation("oid oid, collname text, collnamespace oid 11, collisdeterministic bool t",
+		row{"oid": newInt(collationOIDs["C"]), "collname": types.NewText("C")}, row{"oid": newInt(collationOIDs["POSIX"]), "collname": types.NewText("POSIX")}),
+	"pg_opclass": operatorClassesRelation,
+	"pg_type":    typeRelation,
+	"pg_enum":    enumRelation,
 	"pg_settings": newSessionRelation("name text, setting text",
 		func(ctx *expr.Context) ([][2]string, error) { return ctx.Session.(Source).ListSettings(), nil },
 		func(setting [2]string) row {
@@ -45,7 +47,7 @@ var relations = map[string]*Relation{
 		atthasdef bool f, attidentity text '', attgenerated text '', attisdropped bool f, attcollation oid 0, attstorage text p,
 		attcompression text '', attstattarget int2, attacl text[], attndims int2 0`, listAllAttributes, describeAttribute),
 	"pg_attrdef": newDependentTableRelation("*adrelid oid $oid, adnum int2, adbin text", listDefaults, func(o *Objects, a attribute) row {
-		return row{"adnum": newInt(a.number), "adbin": types.NewText(o.catalog.FormatDefault(a.column))}
+		return row{"adnum": newInt(a.number), "adbin": types.NewText(o.formatDefault(a.column))}
 	}),
 	"pg_index": newTableRelation(`*indexrelid oid, *indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indnullsnotdistinct bool f,
 		indisprimary bool, indimmediate bool t, indisclustered bool f, indisvalid bool t, indisreplident bool f, indisready bool t,
@@ -80,7 +82,6 @@ var relations = map[string]*Relation{
 	}),
 
 	// Ordex has no objects of these kinds.
-	"pg_collation":     newConstantRelation("oid oid, collname text, collnamespace oid, collisdeterministic bool"),
 	"pg_extension":     newConstantRelation("oid oid, extname text, extowner oid, extnamespace oid, extrelocatable bool, extversion text"),
 	"pg_foreign_table": newConstantRelation("ftrelid oid, ftserver oid, ftoptions text[]"),
 	"pg_inherits":      newConstantRelation("inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"),

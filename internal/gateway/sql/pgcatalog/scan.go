@@ -37,10 +37,12 @@ func (s *Scan) startRows(ctx *expr.Context, input []types.Datum) (rowIterator, e
 		return s.Relation.startScan(s.Objects, ctx)
 	}
 	tables, err := s.listTables(ctx, input)
+	objects := *s.Objects
+	objects.hasISOIntervals = ctx.HasISOIntervals
 	var rows []row
 	return func() (next row) {
 		for len(rows) == 0 && len(tables) > 0 {
-			rows, tables = s.Relation.listTableRows(s.Objects, tables[0]), tables[1:]
+			rows, tables = s.Relation.listTableRows(&objects, tables[0]), tables[1:]
 		}
 		if len(rows) > 0 {
 			next, rows = rows[0], rows[1:]

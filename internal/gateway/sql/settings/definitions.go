@@ -58,6 +58,7 @@ var definitions = []definition{
 		return text, err
 	}},
 	{name: "max_identifier_length", defaultValue: "63"},
+	{name: "max_index_keys", defaultValue: "32"},
 	{name: catalog.AllowReservedNamesSetting, defaultValue: "off", apply: applyBoolean},
 	{name: catalog.DumpModeSetting, defaultValue: "off", apply: applyBoolean},
 	{name: catalog.KeepClockLiteralsSetting, defaultValue: "off", apply: applyBoolean},
