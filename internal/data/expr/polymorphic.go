@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
 )
 
@@ -26,6 +27,8 @@ func newPolymorphicCall(name string, operands []Expr) (Expr, error) {
 		return newConcat(name, append([]Expr{NewConstant(types.NewText(""), types.Text)}, operands...))
 	case name == "concat_ws" && len(operands) > 1 && canCastImplicitly(operands[0].Type(), types.Text):
 		return newConcat(name, operands)
+	case name == "enum_range" && len(operands) == 2 && (hasEnumType(operands[0]) || hasEnumType(operands[1])):
+		return nil, sqlerror.NewUnsupported("enum_range with bounds")
 	case strings.HasPrefix(name, "enum_") && len(operands) == 1 && hasEnumType(operands[0]) && !operands[0].Type().IsArray:
 		return newEnumCall(name, operands[0].Type())
 	}

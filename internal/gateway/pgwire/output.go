@@ -14,6 +14,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/exec"
+	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 	"ordex.invalid/ordex.git/internal/gateway/sql/session"
 )
@@ -157,7 +158,12 @@ func (o *output) writeRowDescription(columns []planner.ResultColumn, formats []t
 	for i := range columns {
 		column := &columns[i]
 		buffer = append(buffer, column.Name...)
-		buffer = append(buffer, 0, 0, 0, 0, 0, 0, 0) // The terminator, and no table OID or column number.
+		var tableOID, columnNumber int
+		if column.Table != nil {
+			tableOID, columnNumber = int(pgcatalog.ConvertIDToOID(column.Table.ID)), column.Table.GetColumnNumber(column.ColumnIndex)
+		}
+		buffer = binary.BigEndian.AppendUint32(append(buffer, 0), uint32(tableOID))
+		buffer = binary.BigEndian.AppendUint16(buffer, uint16(columnNumber))
 		buffer = binary.BigEndian.AppendUint32(buffer, getTypeOID(column))
 		buffer = binary.BigEndian.AppendUint16(buffer, uint16(column.Type.Size()))
 		buffer = binary.BigEndian.AppendUint32(buffer, uint32(column.Type.Modifier()))

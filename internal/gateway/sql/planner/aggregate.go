@@ -54,6 +54,8 @@ func (b *binder) bindAggregate(s *scope, node *pg.FuncCall, name string) (expr.E
 	switch {
 	case s.clause == aggregateClause || slices.ContainsFunc(s.query.Aggregates, func(other plan.AggregateCall) bool { return inputs.Has(other.Slot) }):
 		return nil, newError(node.Location, pgerrcode.GroupingError, "aggregate function calls cannot be nested")
+	case s.clause == setFunctionClause:
+		return nil, newUnsupportedError(node.Location, "an aggregate function in the "+s.clause)
 	case s.clause != "":
 		return nil, newError(node.Location, pgerrcode.GroupingError, "aggregate functions are not allowed in %s", s.clause)
 	}

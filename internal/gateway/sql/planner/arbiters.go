@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
@@ -32,7 +33,9 @@ func findArbiters(table *logical.Table, clause *pg.OnConflictClause) ([]*catalog
 		return []*catalog.Index{index}, nil
 	}
 	target, err := bindConflictTarget(table, infer)
-	if err != nil {
+	if sqlerror.HasCode(err, pgerrcode.UndefinedParameter) {
+		return nil, newUnsupportedError(infer.Location, "a parameter in a conflict target")
+	} else if err != nil {
 		return nil, err
 	}
 	if !slices.ContainsFunc(arbiters, target.matches) {

@@ -38,6 +38,8 @@ type binder struct {
 	output []int
 	// origins has the table column of each slot that holds one.
 	origins map[int]origin
+	// viewSlots has the columns of views, whose origins a client must not take for their table.
+	viewSlots logical.SlotSet
 	// notNull has the slots that cannot be NULL, given the outer joins bound so far.
 	notNull logical.SlotSet
 	// collations has the expressions, and asciiSlots the slots, whose collation is not the default.
@@ -142,7 +144,7 @@ func (b *binder) setResult(statement *Statement, targets []target) {
 	for _, target := range targets {
 		column := target.value.(*expr.Column)
 		result := ResultColumn{Name: target.name, Type: column.Type()}
-		if origin, ok := b.origins[column.Slot]; ok {
+		if origin, ok := b.origins[column.Slot]; ok && !b.viewSlots.Has(column.Slot) {
 			result.Table, result.ColumnIndex = origin.table.Table, origin.position
 		}
 		statement.Columns = append(statement.Columns, result)

@@ -304,6 +304,8 @@ func (b *binder) bindFunctionCall(s *scope, node *pg.FuncCall) (expr.Expr, error
 		return nil, sqlerror.Newf(pgerrcode.WrongObjectType, "window function %s requires an OVER clause", name)
 	case node.FuncVariadic:
 		return nil, sqlerror.NewUnsupported("VARIADIC")
+	case getLastString(node.Funcname) == "_pg_expandarray":
+		return nil, sqlerror.NewUnsupported("_pg_expandarray, which returns a composite type,")
 	case expr.IsAggregate(name):
 		return b.bindAggregate(s, node, name)
 	case isSetFunction(node):

@@ -32,7 +32,11 @@ func (b *binder) bindFrom(s *scope, nodes []*pg.Node) error {
 
 func concatenateSources(left, right []*source) ([]*source, error) {
 	for _, item := range right {
-		if item.name != "" && slices.ContainsFunc(left, func(other *source) bool { return other.name == item.name }) {
+		switch index := slices.IndexFunc(left, func(other *source) bool { return other.name == item.name }); {
+		case item.name == "" || index < 0:
+		case item.schemaName != "" && left[index].schemaName != "" && item.schemaName != left[index].schemaName:
+			return nil, newUnsupportedError(noLocation, `a join of two tables named "`+item.name+`" without an alias`)
+		default:
 			return nil, newError(noLocation, pgerrcode.DuplicateAlias, `table name "%s" specified more than once`, item.name)
 		}
 	}

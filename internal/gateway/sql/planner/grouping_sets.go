@@ -29,12 +29,17 @@ type groupingCall struct {
 func (b *binder) bindGroupingCall(s *scope, node *pg.GroupingFunc) (expr.Expr, error) {
 	const maxArgumentCount = 31
 	switch {
+	case s.clause == setFunctionClause:
+		return nil, newUnsupportedError(node.Location, "GROUPING in the "+s.clause)
 	case s.clause != "":
 		return nil, newError(node.Location, pgerrcode.GroupingError, "grouping operations are not allowed in %s", s.clause)
 	case len(node.Args) > maxArgumentCount:
 		return nil, newError(node.Location, pgerrcode.TooManyArguments, "GROUPING must have fewer than %d arguments", maxArgumentCount+1)
 	}
 	arguments, err := b.bindExpressions(s, node.Args)
+	if err == nil && s.findAggregateScope(logical.GetInputSlots(arguments...)).level != s.level {
+		return nil, newUnsupportedError(node.Location, "GROUPING of the columns of an outer query")
+	}
 	call := groupingCall{result: b.slots.Add("grouping", types.Int4), arguments: arguments, location: getLocation(node.Args[0])}
 	s.groupingCalls = append(s.groupingCalls, call)
 	return call.result, err

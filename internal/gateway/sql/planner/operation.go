@@ -122,10 +122,16 @@ func (b *binder) countCopies(operands []expr.Expr, copyCount int) error {
 }
 
 func checkFieldCounts(left, right []expr.Expr) error {
-	if len(left) != len(right) {
-		return sqlerror.New(pgerrcode.SyntaxError, "unequal number of entries in row expressions")
+	isUntyped := func(fields []expr.Expr) bool {
+		return len(fields) == 1 && fields[0] != nil && fields[0].Type() == types.Unknown
 	}
-	return nil
+	switch {
+	case len(left) == len(right):
+		return nil
+	case isUntyped(left) || isUntyped(right):
+		return sqlerror.NewUnsupported("a comparison of a row with NULL, a quoted constant or a parameter")
+	}
+	return sqlerror.New(pgerrcode.SyntaxError, "unequal number of entries in row expressions")
 }
 
 // newOperation applies an operator to two values, or a comparison to two rows.

@@ -18,6 +18,8 @@ const (
 	defaultClause   = "DEFAULT expressions"
 	checkClause     = "check constraints"
 	aggregateClause = "aggregate arguments"
+	// setFunctionClause is that of a set-returning function in the select list.
+	setFunctionClause = "arguments of a set-returning function"
 )
 
 // level is the state of one SELECT, or of the implicit one in a data-modifying statement.

@@ -171,7 +171,7 @@ func (b *binder) bindSelectListSetFunction(s *scope, node *pg.FuncCall) (expr.Ex
 	if s.setFunctions == nil {
 		s.setFunctions = &setfunction.Group{}
 	}
-	columns, err := b.bindSetFunction(s.withClause("arguments of a set-returning function"), node, s.setFunctions)
+	columns, err := b.bindSetFunction(s.withClause(setFunctionClause), node, s.setFunctions)
 	if err != nil {
 		return nil, err
 	}

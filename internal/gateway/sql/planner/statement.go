@@ -51,7 +51,7 @@ type ResultColumn struct {
 	Type types.Type
 	// IsJSON describes a text column to the client as json.
 	IsJSON bool
-	// Table is the table whose column at ColumnIndex this is, or nil for a computed column.
+	// Table is the table whose column at ColumnIndex this is, or nil for a computed column or one of a view.
 	Table       *catalog.Table
 	ColumnIndex int
 }

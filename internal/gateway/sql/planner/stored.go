@@ -189,6 +189,7 @@ func (b *binder) bindView(s *scope, view *catalog.Object) (*source, error) {
 	}
 	for position, column := range view.View.Columns {
 		item.columns[position].name = column.Name
+		b.viewSlots.AddExpression(item.columns[position].value)
 	}
 	return item, nil
 }

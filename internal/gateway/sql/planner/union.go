@@ -86,12 +86,15 @@ func listUnionOperands(node *pg.SelectStmt, isDistinct bool) []*pg.SelectStmt {
 // PostgreSQL also resolves the types of a chain pair by pair, from the left.
 func (b *binder) unifyLastBranch(branches []logical.Branch, targets []target) error {
 	earlier, last := branches[:len(branches)-1], branches[len(branches)-1]
-	if len(earlier[0].Outputs) != len(targets) || len(targets) == 0 {
+	if len(earlier[0].Outputs) != len(targets) {
 		location := int32(noLocation)
 		if len(targets) > 0 {
 			location = targets[0].location
 		}
 		return newError(location, pgerrcode.SyntaxError, "each UNION query must have the same number of columns")
+	}
+	if len(targets) == 0 {
+		return newUnsupportedError(noLocation, "a set operation without columns")
 	}
 	for i, item := range targets {
 		for _, branch := range earlier {

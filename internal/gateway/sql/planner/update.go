@@ -213,6 +213,8 @@ func (b *binder) bindMultipleAssignment(s *scope, node *pg.MultiAssignRef, subqu
 	row, subquery := node.Source.GetRowExpr(), node.Source.GetSubLink()
 	countError := newError(getLocation(node.Source), pgerrcode.SyntaxError, "number of columns does not match number of values")
 	switch {
+	case slices.ContainsFunc(row.GetArgs(), func(field *pg.Node) bool { return field.GetColumnRef() != nil && isStar(field.GetColumnRef()) }):
+		return nil, newUnsupportedError(getLocation(node.Source), "* in the ROW of a multiple-column UPDATE item")
 	case row != nil && len(row.Args) != int(node.Ncolumns):
 		return nil, countError
 	case row != nil:

@@ -40,6 +40,8 @@ func (b *binder) bindWindowCall(s *scope, node *pg.FuncCall, name string) (expr.
 	switch {
 	case s.clause == aggregateClause:
 		return nil, sqlerror.New(pgerrcode.GroupingError, "aggregate function calls cannot contain window function calls")
+	case s.clause == setFunctionClause:
+		return nil, sqlerror.NewUnsupported("a window function in the " + s.clause)
 	case s.clause != "":
 		return nil, sqlerror.Newf(pgerrcode.WindowingError, "window functions are not allowed in %s", s.clause)
 	case node.AggDistinct || len(node.AggOrder) > 0 || node.FuncVariadic:

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
@@ -34,6 +35,9 @@ func (b *binder) bindUse(r *reusableQuery) (*boundSelect, error) {
 		use, err := b.bindResolvedSelect(r.outer, r.definition)
 		if r.firstUse == nil {
 			r.firstUse = use
+		} else if sqlerror.HasCode(err, pgerrcode.InvalidRecursion) {
+			// The first use has taken the working table.
+			return nil, sqlerror.NewUnsupported("a second use of a subquery that refers to its enclosing recursive query")
 		}
 		if err != nil || use == r.firstUse || use.query.IsDeterministic() {
 			return use, err

@@ -38,6 +38,8 @@ func TestSessions(t *testing.T) {
 		"EXPLAIN ANALYZE runs the statement":             testExplain,
 		"a restarted DECLARE keeps its parameters":       testRestartedCursor,
 		"a prepared FETCH has its cursor's columns":      testPreparedFetch,
+		"a result column names its table":                testColumnOrigins,
+		"an unsupported construct gives 0A000":           testUnsupportedConstructs,
 		"subqueries share their round trips":             testRoundTrips,
 		"a catalog query reads only its table":           testCatalogLookups,
 	} {

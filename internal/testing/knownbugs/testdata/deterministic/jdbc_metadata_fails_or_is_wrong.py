@@ -1,8 +1,7 @@
 """JDBC works. Needs java and Debian's libpostgresql-jdbc-java, as install_clients provides them.
 
 Expected: DatabaseMetaData, ResultSetMetaData and an updatable ResultSet give what they give on PostgreSQL.
-Actual: getPrimaryKeys, getIndexInfo and updateRow fail with 42883, getImportedKeys for lack of max_index_keys, and a serial
-NOT NULL column is silently reported without a table, as not auto-incremented and of unknown nullability.
+Actual: getPrimaryKeys, getIndexInfo and updateRow fail with 0A000, since _pg_expandarray returns a composite type.
 --control calls only getTables and getColumns.
 """
 from urllib.parse import urlparse
