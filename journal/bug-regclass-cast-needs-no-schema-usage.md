@@ -6,4 +6,3 @@
 - **Fix:** Each execution checks the session's role. A view's literal is checked when the view is defined.
 - **Test:** `session/testdata/revoked_privileges.sql`, which is compared with PostgreSQL.
 - **Cost:** None.
-- **Remains:** A name that comes from a row is not checked: `information_schema` lists every object, so queries that pass its names on would fail where PostgreSQL's succeed.

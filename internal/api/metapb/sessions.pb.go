@@ -357,9 +357,11 @@ type Session struct {
 	// transaction_id is 0 until the transaction writes or locks a row.
 	TransactionId uint64 `protobuf:"fixed64,8,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	// wait_event is the type of the lock that the session waits for. The gateway that lists the sessions sets it.
-	WaitEvent     string `protobuf:"bytes,9,opt,name=wait_event,json=waitEvent,proto3" json:"wait_event,omitempty"`
-	RoleId        uint32 `protobuf:"varint,10,opt,name=role_id,json=roleId,proto3" json:"role_id,omitempty"`
-	RoleName      string `protobuf:"bytes,11,opt,name=role_name,json=roleName,proto3" json:"role_name,omitempty"`
+	WaitEvent string `protobuf:"bytes,9,opt,name=wait_event,json=waitEvent,proto3" json:"wait_event,omitempty"`
+	RoleId    uint32 `protobuf:"varint,10,opt,name=role_id,json=roleId,proto3" json:"role_id,omitempty"`
+	RoleName  string `protobuf:"bytes,11,opt,name=role_name,json=roleName,proto3" json:"role_name,omitempty"`
+	// sequence_ids has the sequences from which the open transaction has taken values.
+	SequenceIds   []uint32 `protobuf:"varint,12,rep,packed,name=sequence_ids,json=sequenceIds,proto3" json:"sequence_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +473,13 @@ func (x *Session) GetRoleName() string {
 	return ""
 }
 
+func (x *Session) GetSequenceIds() []uint32 {
+	if x != nil {
+		return x.SequenceIds
+	}
+	return nil
+}
+
 var File_internal_api_metapb_sessions_proto protoreflect.FileDescriptor
 
 const file_internal_api_metapb_sessions_proto_rawDesc = "" +
@@ -510,7 +519,7 @@ const file_internal_api_metapb_sessions_proto_rawDesc = "" +
 	"\trow_count\x18\x04 \x01(\x03R\browCount\x12\x1b\n" +
 	"\tkey_count\x18\x05 \x01(\x03R\bkeyCount\x12+\n" +
 	"\x11total_nanoseconds\x18\x06 \x01(\x03R\x10totalNanoseconds\x12'\n" +
-	"\x0fmax_nanoseconds\x18\a \x01(\x03R\x0emaxNanoseconds\"\xde\x02\n" +
+	"\x0fmax_nanoseconds\x18\a \x01(\x03R\x0emaxNanoseconds\"\x81\x03\n" +
 	"\aSession\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x05R\tprocessId\x12)\n" +
@@ -526,7 +535,8 @@ const file_internal_api_metapb_sessions_proto_rawDesc = "" +
 	"wait_event\x18\t \x01(\tR\twaitEvent\x12\x17\n" +
 	"\arole_id\x18\n" +
 	" \x01(\rR\x06roleId\x12\x1b\n" +
-	"\trole_name\x18\v \x01(\tR\broleNameB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
+	"\trole_name\x18\v \x01(\tR\broleName\x12!\n" +
+	"\fsequence_ids\x18\f \x03(\rR\vsequenceIdsB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
 
 var (
 	file_internal_api_metapb_sessions_proto_rawDescOnce sync.Once

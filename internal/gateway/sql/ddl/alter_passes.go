@@ -55,6 +55,9 @@ func (s *statement) runAlterPasses(original *catalog.Table, commands []*pg.Node)
 				s.scheduleConstraints(&schedule, tableConstraint{constraint, listNames(constraint.Keys)})
 				return nil
 			})
+		case pg.AlterTableType_AT_SetIdentity:
+			schedule.add(passOther, s.lockIdentityTable)
+			fallthrough
 		default:
 			schedule.add(getAlterPass(original, command), func(table *catalog.Table) error { return s.runAlterCommand(table, command) })
 		}

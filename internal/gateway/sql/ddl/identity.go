@@ -90,7 +90,7 @@ func (s *statement) changeIdentity(column *catalog.Column, options []*pg.Node) e
 	}
 	column.SequenceObject.ID = column.GetSequenceID()
 	if hasValueOption(sequenceOptions) {
-		if _, err := s.stopSequence(s.ctx, column.GetSequenceID()); err != nil {
+		if _, err := s.stopSequence(s.ctx, column.GetSequenceID(), false); err != nil {
 			return err
 		}
 	}

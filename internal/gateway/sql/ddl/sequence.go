@@ -44,10 +44,9 @@ func (s *statement) alterSequence(node *pg.AlterSeqStmt) error {
 		return s.skipIfUndefined(err, node.MissingOk)
 	}
 	if hasValueOption(node.Options) {
-		if isNewLock, err := s.stopSequence(s.ctx, entry.GetID()); err != nil {
+		if mayHaveChanged, err := s.stopAlteredSequence(entry.(*catalog.Object)); err != nil {
 			return err
-		} else if isNewLock {
-			// The previous holder of the lock may have changed the sequence.
+		} else if mayHaveChanged {
 			if err := s.host.RenewSnapshot(s.ctx); err != nil {
 				return err
 			}

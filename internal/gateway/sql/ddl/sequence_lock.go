@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
@@ -12,8 +13,9 @@ import (
 )
 
 // lockSequence makes nextval and setval of other sessions wait until the transaction ends. It returns the definition that they
-// were using, or nil if the sequence with the ID is locked already or is not committed.
-func (t *Transaction) lockSequence(ctx context.Context, id uint32) (*catalog.Sequence, error) {
+// were using, or nil if the sequence with the ID is locked already or is not committed. With waitsForUsers, the transactions
+// that have already taken values may finish first, since a later statement could wait for their rows while they wait for a value.
+func (t *Transaction) lockSequence(ctx context.Context, id uint32, waitsForUsers bool) (*catalog.Sequence, error) {
 	committed, err := t.manager.LoadCatalog(t.host.GetReader().Snapshot())
 	if err != nil || committed.GetObject(id) == nil || slices.Contains(t.lockedSequenceIDs, id) {
 		return nil, err
@@ -21,21 +23,34 @@ func (t *Transaction) lockSequence(ctx context.Context, id uint32) (*catalog.Seq
 	if err := t.host.LockSequence(ctx, id); err != nil {
 		return nil, err
 	}
+	t.lockedSequenceIDs = append(t.lockedSequenceIDs, id)
+	t.fenceRemovals = append(t.fenceRemovals, &metapb.FenceChange{TableId: sequence.GetFenceEntryID(id), TransactionId: t.host.GetWrites().GetID(), IsRemoval: true})
+	if waitsForUsers && t.manager.client.Node.GetClusterVersion() >= version.Integrity {
+		if err := t.setSequenceFence(ctx, id, true); err != nil {
+			return nil, err
+		}
+		if err := t.host.WaitForSequenceUsers(ctx, id); err != nil {
+			return nil, err
+		}
+	}
+	return committed.GetObject(id).Sequence, t.setSequenceFence(ctx, id, false)
+}
+
+// setSequenceFence announces the lock of the sequence with the ID. With admitsUsers it stops only the transactions that have taken no value yet.
+func (t *Transaction) setSequenceFence(ctx context.Context, id uint32, admitsUsers bool) error {
 	definition, err := encodeFenceEntry()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	entryID, transactionID := sequence.GetFenceEntryID(id), t.host.GetWrites().GetID()
-	t.lockedSequenceIDs = append(t.lockedSequenceIDs, id)
-	t.fenceRemovals = append(t.fenceRemovals, &metapb.FenceChange{TableId: entryID, TransactionId: transactionID, IsRemoval: true})
-	return committed.GetObject(id).Sequence, t.manager.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
+	return t.manager.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
 		// A timestamp as the version does not repeat after the entry's removal.
 		timestamp := snapshot.Timestamp + 1
 		return &metapb.CatalogChange{Tables: []*metapb.TableChange{{
 			TableId: entryID, ExpectedVersion: snapshot.Catalog.GetTable(entryID).GetVersion(),
 			Table: &metapb.Table{
 				Id: entryID, Name: stagingTableName, Version: timestamp, Definition: definition,
-				WriteFence: &metapb.WriteFence{TransactionId: transactionID, Timestamp: timestamp},
+				WriteFence: &metapb.WriteFence{TransactionId: transactionID, Timestamp: timestamp, AdmitsWriters: admitsUsers},
 			},
 		}}}, nil
 	})
@@ -48,12 +63,29 @@ func encodeFenceEntry() ([]byte, error) {
 }
 
 // stopSequence is lockSequence that also waits until running statements no longer use reserved values. It reports whether the lock is new.
-func (t *Transaction) stopSequence(ctx context.Context, id uint32) (isNewLock bool, err error) {
-	previous, err := t.lockSequence(ctx, id)
+func (t *Transaction) stopSequence(ctx context.Context, id uint32, waitsForUsers bool) (isNewLock bool, err error) {
+	previous, err := t.lockSequence(ctx, id, waitsForUsers)
 	if err != nil || previous == nil {
 		return false, err
 	}
 	return true, sequence.WaitUntilReservationsExpire(ctx, t.manager.client, previous)
+}
+
+// stopAlteredSequence is stopSequence for ALTER SEQUENCE. It first waits for the lock of the table that stores the sequence, whose
+// holder may need values. It reports whether another transaction may have changed the sequence meanwhile.
+func (s *statement) stopAlteredSequence(altered *catalog.Object) (mayHaveChanged bool, err error) {
+	if altered.IsInTable {
+		if hasWaited, err := waitForTableLock(s.ctx, s.host, s.host.GetReader().Snapshot(), altered.Dependencies[0].ID); hasWaited || err != nil {
+			return hasWaited, err
+		}
+	}
+	return s.stopSequence(s.ctx, altered.ID, !s.isAlone)
+}
+
+// lockIdentityTable precedes a change of an identity's options, so that the table's lock comes before that of the sequence.
+func (s *statement) lockIdentityTable(table *catalog.Table) error {
+	s.replaceTable(table, table.Clone(), false)
+	return s.lockChangedTables(s.ctx)
 }
 
 // removeUnusedFenceEntries removes the entries that have announced the lock of a sequence, and no longer have a fence.
@@ -80,7 +112,7 @@ func (s *statement) lockRestartedSequences(tables []*catalog.Table) error {
 	}
 	for _, table := range tables {
 		for _, restarted := range append(s.listOwnedSequences(table), table.ListSequenceObjects()...) {
-			if _, err := s.lockSequence(s.ctx, restarted.ID); err != nil {
+			if _, err := s.lockSequence(s.ctx, restarted.ID, false); err != nil {
 				return err
 			}
 		}

@@ -193,3 +193,41 @@ func TestSequenceChangeFollowsOwnSetvalAtFixedSnapshot(t *testing.T) {
 		}
 	}
 }
+
+func TestSequenceChangeWaitsForOpenUsers(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{MetaCount: 1, GatewayCount: 2})
+	migration, application, late := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1]), sqltest.Connect(t, c.DSNs[1])
+	const insert, restart = "INSERT INTO items (amount) VALUES (1)", "BEGIN; ALTER SEQUENCE items_id_seq RESTART WITH 5000"
+	migration.MustRun("CREATE TABLE items (id serial, amount int); " + insert)
+	application.MustRun("BEGIN; " + insert + "; UPDATE items SET amount = 2")
+	var running sync.WaitGroup
+	running.Go(func() { migration.MustRun(restart + "; UPDATE items SET amount = amount * 100; COMMIT") })
+	late.MustRun("SET lock_timeout = 10")
+	require.Eventually(t, func() bool { return late.Run("SELECT nextval('items_id_seq')") == "ERROR 55P03" }, sqltest.Timeout, time.Millisecond)
+	application.MustRun(insert + "; COMMIT")
+	running.Wait()
+	late.Expect("SELECT sum(amount) FROM items", "500")
+
+	// A user that outlasts the wait gets no further value.
+	application.MustRun("BEGIN; SET LOCAL lock_timeout = 10; " + insert)
+	migration.MustRun("SET lock_timeout = 2000")
+	migration.MustRun(restart)
+	application.Expect(insert, "ERROR 55P03")
+}
+
+func TestSequenceChangeWaitsForMigrationOfItsTable(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	migration, other := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[0])
+	for _, change := range []string{"ALTER TABLE items ALTER id RESTART WITH 1000", "ALTER SEQUENCE items_id_seq RESTART WITH 1000"} {
+		migration.MustRun("DROP TABLE IF EXISTS items; CREATE TABLE items (id int GENERATED ALWAYS AS IDENTITY)")
+		migration.MustRun("BEGIN; ALTER TABLE items ADD note text")
+		var running sync.WaitGroup
+		running.Go(func() { other.MustRun(change) })
+		migration.WaitUntil("SELECT count(*) FROM pg_locks WHERE NOT granted", "1")
+		migration.MustRun("INSERT INTO items DEFAULT VALUES; COMMIT")
+		running.Wait()
+		migration.Expect("SELECT nextval('items_id_seq')", "1000")
+	}
+}

@@ -70,7 +70,7 @@ func (t *Transaction) hasAlteredSequence(id uint32) bool {
 // AssignSequence is setval. As in PostgreSQL it is committed at once, unless the transaction has altered the sequence.
 func (t *Transaction) AssignSequence(ctx context.Context, target *catalog.Object, value int64, isCalled bool) error {
 	if t.hasAlteredSequence(target.ID) {
-		if _, err := t.stopSequence(ctx, target.ID); err != nil {
+		if _, err := t.stopSequence(ctx, target.ID, true); err != nil {
 			return err
 		}
 		assigned, err := t.manager.buildAssignment(ctx, t.schema, target, value, isCalled)

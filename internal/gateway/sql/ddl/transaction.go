@@ -46,12 +46,14 @@ type Host interface {
 	RenewSnapshot(ctx context.Context) error
 	// LockSequence takes the sequence's exclusive lock, and keeps the snapshot.
 	LockSequence(ctx context.Context, id uint32) error
+	// WaitForSequenceUsers waits, for a limited time, until the other writers that have taken values of the sequence have ended.
+	WaitForSequenceUsers(ctx context.Context, id uint32) error
 	// RecordAssignment adds to the result of ListAssignments, which has the transaction's committed setval calls in order.
 	RecordAssignment(assignment SequenceAssignment)
 	ListAssignments() []SequenceAssignment
 	// GetCopyTimestamp returns the first snapshot at which a write of another table read the table, or 0.
 	GetCopyTimestamp(tableID uint32) uint64
-	// IsCopyOutdated reports whether another transaction has redefined or replaced the table since such a read.
+	// IsCopyOutdated reports whether another transaction has replaced the table, its rows or its columns since such a read.
 	IsCopyOutdated(committed *catalog.Table) bool
 	HasWritten(tableID uint32) bool
 	SendNotice(notice *sqlerror.Error)

@@ -3,7 +3,6 @@ package pgcatalog
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -164,7 +163,7 @@ func (o *Objects) NewOIDCast(typeName string, operand expr.Expr) (expr.Expr, err
 
 // NewArrayCast casts an array of names to one of an identifier type, which evaluates to the OIDs.
 func (o *Objects) NewArrayCast(typeName string, operand expr.Expr) (expr.Expr, error) {
-	checkUsage := o.newUsageCheck(typeName, operand)
+	checkUsage := o.newUsageCheck(typeName)
 	return expr.NewSessionCall(typeName, types.OID.Array(), []types.Type{types.Text.Array()}, []expr.Expr{operand}, func(ctx *expr.Context, values []types.Datum) (types.Datum, error) {
 		if values[0].IsNull() {
 			return types.Null, nil
@@ -196,7 +195,7 @@ func (o *Objects) lookUpOID(typeName string, name types.Datum, isOptional bool) 
 }
 
 func (o *Objects) newOIDLookup(typeName string, name expr.Expr, isOptional bool) (expr.Expr, error) {
-	checkUsage := o.newUsageCheck(typeName, name)
+	checkUsage := o.newUsageCheck(typeName)
 	call, err := expr.NewSessionCall(typeName, types.OID, []types.Type{types.Text}, []expr.Expr{name}, func(ctx *expr.Context, values []types.Datum) (types.Datum, error) {
 		oid, err := o.lookUpOID(typeName, values[0], isOptional)
 		return oid, cmp.Or(err, checkUsage(ctx, values[0], oid))
@@ -207,10 +206,9 @@ func (o *Objects) newOIDLookup(typeName string, name expr.Expr, isOptional bool)
 	return &identifier{call, o, typeName}, nil
 }
 
-// newUsageCheck returns the check that the session may use the schema of the object that a value of operand has named. Names
-// from rows are exempt, because clients take them from information_schema, which lists objects regardless of privileges.
-func (o *Objects) newUsageCheck(typeName string, operand expr.Expr) func(ctx *expr.Context, name, oid types.Datum) error {
-	isExempt := o.IsInStoredText || readsRow(operand)
+// newUsageCheck returns the check that the session may use the schema of the object that it has named.
+func (o *Objects) newUsageCheck(typeName string) func(ctx *expr.Context, name, oid types.Datum) error {
+	isExempt := o.IsInStoredText
 	return func(ctx *expr.Context, name, oid types.Datum) error {
 		source, hasSession := ctx.Session.(Source)
 		if _, err := strconv.ParseUint(name.Text(), 10, 32); isExempt || !hasSession || oid.IsNull() || err == nil {
@@ -224,11 +222,6 @@ func (o *Objects) newUsageCheck(typeName string, operand expr.Expr) func(ctx *ex
 		}
 		return nil
 	}
-}
-
-func readsRow(value expr.Expr) bool {
-	_, isColumn := value.(*expr.Column)
-	return isColumn || slices.ContainsFunc(value.Operands(), readsRow)
 }
 
 // IsName reports whether value is a name, or an identifier that was cast from one.

@@ -101,11 +101,22 @@ func (o *Objects) NewCall(name string, arguments []expr.Expr) (expr.Expr, error)
 		}
 	}
 	parameters := f.parameters[:min(max(len(arguments), 1), len(f.parameters))]
-	return expr.NewStableCall(name, f.result, parameters, arguments, func(values []types.Datum) (types.Datum, error) {
+	evaluate := func(values []types.Datum) (types.Datum, error) {
 		if values[0].IsNull() {
 			return types.Null, nil
 		}
 		return f.evaluate(o, append(values, types.Null)), nil
+	}
+	if name != "pg_get_serial_sequence" {
+		return expr.NewStableCall(name, f.result, parameters, arguments, evaluate)
+	}
+	checkUsage := o.newUsageCheck("regclass")
+	return expr.NewSessionCall(name, f.result, parameters, arguments, func(ctx *expr.Context, values []types.Datum) (types.Datum, error) {
+		oid, err := o.lookUpOID("regclass", values[0], true)
+		if err := cmp.Or(err, checkUsage(ctx, values[0], oid)); err != nil {
+			return types.Null, err
+		}
+		return evaluate(values)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
@@ -53,6 +54,12 @@ var standardRelations = map[string]*Relation{
 }
 
 var constraintTypes = map[string]string{"p": "PRIMARY KEY", "u": "UNIQUE", "c": "CHECK", "f": "FOREIGN KEY"}
+
+// isUsable reports whether the session's role can name entry, or has a privilege on it. Clients pass the names that they list on to lookups.
+func (o *Objects) isUsable(ctx *expr.Context, entry catalog.Entry) bool {
+	principal := ctx.Session.(Source).GetPrincipal()
+	return principal.HasAny(entry, entry.GetKind().GetAllPrivileges()) || o.catalog.CheckSchemaUsage(principal, entry) == nil
+}
 
 func newYesOrNo(isYes bool) types.Datum {
 	if isYes {

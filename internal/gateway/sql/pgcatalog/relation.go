@@ -44,6 +44,8 @@ type Relation struct {
 	// listTableRows returns the rows about one table. If it is nil, startScan gives all rows.
 	listTableRows func(*Objects, *numberedTable) []row
 	startScan     func(*Objects, *expr.Context) (rowIterator, error)
+	// hidesUnusable omits the tables for which isUsable is false.
+	hidesUnusable bool
 }
 
 // row maps column names to values.
@@ -55,6 +57,9 @@ type rowIterator func() row
 func init() {
 	for name := range relations {
 		catalog.RegisterSystemRelation(name)
+	}
+	for _, relation := range standardRelations {
+		relation.hidesUnusable = true
 	}
 }
 

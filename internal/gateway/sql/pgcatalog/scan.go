@@ -42,7 +42,10 @@ func (s *Scan) startRows(ctx *expr.Context, input []types.Datum) (rowIterator, e
 	var rows []row
 	return func() (next row) {
 		for len(rows) == 0 && len(tables) > 0 {
-			rows, tables = s.Relation.listTableRows(&objects, tables[0]), tables[1:]
+			if !s.Relation.hidesUnusable || s.Objects.isUsable(ctx, tables[0].entry) {
+				rows = s.Relation.listTableRows(&objects, tables[0])
+			}
+			tables = tables[1:]
 		}
 		if len(rows) > 0 {
 			next, rows = rows[0], rows[1:]

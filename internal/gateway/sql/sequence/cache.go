@@ -135,6 +135,9 @@ func (c *Cache) GetNextValue(ctx context.Context, reference *Reference) (int64, 
 	if !exists {
 		return 0, ErrExhausted
 	}
+	if reference.ID != 0 {
+		reference.Waiter.RecordSequenceUse(reference.ID)
+	}
 	return value, nil
 }
 

@@ -2,6 +2,7 @@ package sequence
 
 import (
 	"context"
+	"slices"
 )
 
 // fenceEntryFlag is above every ID that the catalog's counter gives.
@@ -20,12 +21,16 @@ type LockWaiter interface {
 	IsPastSequenceFence(id uint32, timestamp uint64) bool
 	// WaitForSequenceFence waits for that lock.
 	WaitForSequenceFence(ctx context.Context, id uint32, timestamp uint64) error
+	// RecordSequenceUse follows each value that the transaction takes, and adds to the result of ListUsedSequenceIDs.
+	RecordSequenceUse(id uint32)
+	ListUsedSequenceIDs() []uint32
 }
 
 // findBlockingFence returns the timestamp of the fence for which the user of reference must wait, or 0.
 func (c *Cache) findBlockingFence(reference *Reference) uint64 {
 	fence := c.client.Mirror.GetLatestView().Catalog.GetTable(GetFenceEntryID(reference.ID)).GetWriteFence()
-	if fence == nil || reference.Waiter.IsPastSequenceFence(reference.ID, fence.Timestamp) {
+	if fence == nil || reference.Waiter.IsPastSequenceFence(reference.ID, fence.Timestamp) ||
+		fence.AdmitsWriters && slices.Contains(reference.Waiter.ListUsedSequenceIDs(), reference.ID) {
 		return 0
 	}
 	return fence.Timestamp

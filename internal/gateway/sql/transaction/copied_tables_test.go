@@ -32,6 +32,7 @@ func testWriterChangesCopiedTable(c clientPair) {
 func testCopiedTableIsReplaced(c clientPair) {
 	for _, replacement := range []string{
 		"ALTER TABLE items ALTER amount TYPE bigint USING amount * 2",
+		"ALTER TABLE items DROP amount, ADD amount int DEFAULT 200",
 		"BEGIN; TRUNCATE items; INSERT INTO items VALUES (1, 200); COMMIT",
 		"DROP TABLE items; CREATE TABLE items (id int, amount int); INSERT INTO items VALUES (1, 200)",
 	} {
@@ -49,6 +50,9 @@ func testCopiedTableKeepsRows(c clientPair) {
 		c.first.MustRun(createItems)
 		c.first.MustRun(beginReadCommitted + copyItems)
 		c.second.MustRun("ANALYZE items; COMMENT ON TABLE items IS 'old'")
+		c.second.MustRun("CREATE INDEX ON items (amount, id)")
+		c.second.MustRun("CREATE TABLE parts (item_id int REFERENCES items)")
+		c.second.MustRun("DROP TABLE parts")
 		c.first.MustRun(ownChange + swapItems + "; COMMIT")
 		c.first.Expect("SELECT id, amount FROM items", "1|100")
 	}

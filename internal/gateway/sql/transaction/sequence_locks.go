@@ -1,9 +1,20 @@
 package transaction
 
 import (
+	"cmp"
 	"context"
+	"slices"
+	"time"
 
+	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/wait"
+)
+
+const (
+	// nextval takes no lock, so a wait for its users polls the sessions. It has a timeout, since meta's search for deadlocks misses it.
+	sequenceUsersPollInterval = 50 * time.Millisecond
+	sequenceUsersTimeout      = 5 * time.Second
 )
 
 // LockSequence implements ddl.Host.
@@ -27,4 +38,34 @@ func (t *Transaction) WaitForSequenceFence(ctx context.Context, id uint32, times
 	}
 	t.awaitedSequenceFences[id] = timestamp
 	return nil
+}
+
+// ListUsedSequenceIDs implements sequence.LockWaiter. Any goroutine may call it.
+func (t *Transaction) ListUsedSequenceIDs() []uint32 {
+	if ids := t.usedSequenceIDs.Load(); ids != nil {
+		return *ids
+	}
+	return nil
+}
+
+// RecordSequenceUse implements sequence.LockWaiter.
+func (t *Transaction) RecordSequenceUse(id uint32) {
+	if ids := t.ListUsedSequenceIDs(); !slices.Contains(ids, id) {
+		t.usedSequenceIDs.Store(new(append(ids, id)))
+	}
+}
+
+// WaitForSequenceUsers implements ddl.Host. It skips those that wait for a lock, which may be one of this transaction.
+func (t *Transaction) WaitForSequenceUsers(ctx context.Context, id uint32) error {
+	pollContext, cancel := context.WithTimeout(ctx, min(sequenceUsersTimeout, cmp.Or(t.settings.Current.LockTimeout, sequenceUsersTimeout)))
+	defer cancel()
+	isUser := func(other *metapb.Session) bool {
+		return other.ProcessId != t.ProcessID && other.TransactionId != 0 && other.WaitEvent == "" && slices.Contains(other.SequenceIds, id)
+	}
+	for {
+		sessions, _ := t.ListSessions(pollContext)
+		if !slices.ContainsFunc(sessions, isUser) || wait.Sleep(pollContext, sequenceUsersPollInterval) != nil {
+			return context.Cause(ctx)
+		}
+	}
 }

@@ -81,9 +81,16 @@ func (t *Transaction) GetCopyTimestamp(tableID uint32) uint64 {
 func (t *Transaction) IsCopyOutdated(committed *catalog.Table) bool {
 	return slices.ContainsFunc(t.copiedTables, func(copied copiedTable) bool {
 		if copied.ID == committed.ID {
-			return copied.Version < cmp.Or(committed.OldestWritableVersion, committed.Version)
+			return copied.Version < cmp.Or(committed.OldestWritableVersion, committed.Version) && !hasSameRows(copied.Table, committed)
 		}
 		return copied.GetKey() == committed.GetKey() && !t.schemaChanges.HasChanged(copied.Table)
+	})
+}
+
+// hasSameRows reports whether the schema changes from previous to next have kept the stored rows, and their columns.
+func hasSameRows(previous, next *catalog.Table) bool {
+	return previous.GetPrimaryIndex().ID == next.GetPrimaryIndex().ID && slices.EqualFunc(previous.Columns, next.Columns, func(a, b catalog.Column) bool {
+		return a.Name == b.Name && a.IsDropped == b.IsDropped
 	})
 }
 

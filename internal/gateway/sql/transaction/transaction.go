@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/data/types/datetime"
@@ -57,7 +58,10 @@ type Portals interface {
 // transactions of the session in turn.
 type Transaction struct {
 	// ProcessID identifies the session in lists of locks.
-	ProcessID  int32
+	ProcessID int32
+	// ListSessions returns the sessions of every gateway, and a warning if some are missing.
+	ListSessions func(ctx context.Context) (sessions []*metapb.Session, warning string)
+
 	services   *Services
 	settings   *settings.State
 	portals    Portals
@@ -103,6 +107,8 @@ type Transaction struct {
 	awaitedFences []uint64
 	// awaitedSequenceFences has the last such timestamp of each sequence, by ID.
 	awaitedSequenceFences map[uint32]uint64
+	// usedSequenceIDs has the sequences that have given values to the transaction. The activity listing reads it too.
+	usedSequenceIDs atomic.Pointer[[]uint32]
 	// lockedTableIDs has the tables that the transaction has used with ChangesRows.
 	lockedTableIDs []uint32
 	updatePauses   []updatePause
@@ -177,5 +183,6 @@ func (t *Transaction) end(isCommitted bool) {
 	t.settings.EndTransaction(isCommitted)
 	t.startTime, t.savepoints = 0, nil
 	t.foreignKeys, t.awaitedFences, t.awaitedSequenceFences = foreignkey.Queue{}, nil, nil
+	t.usedSequenceIDs.Store(nil)
 	t.setStatus(StatusIdle)
 }

@@ -5,6 +5,7 @@ CREATE SCHEMA payroll
 CREATE TYPE payroll.grade AS ENUM ('junior')
 CREATE TABLE payroll.salaries (id serial PRIMARY KEY, grade payroll.grade)
 CREATE TABLE payroll.bonuses (amount int PRIMARY KEY)
+CREATE TABLE payroll.audits (id serial PRIMARY KEY)
 CREATE SEQUENCE payroll.payslips
 CREATE VIEW scratch.grades AS SELECT grade, 'junior'::payroll.grade AS lowest, nextval('payroll.payslips') FROM payroll.salaries
 CREATE TABLE scratch.salaries (own int)
@@ -30,6 +31,11 @@ SET ROLE analyst
 SELECT 'payroll.salaries'::regclass
 SELECT 'payroll.salaries_pkey'::regclass
 SELECT to_regclass('payroll.salaries')
+SELECT pg_get_serial_sequence('payroll.salaries', 'id')
+SELECT name::regclass FROM (VALUES ('scratch.salaries'), ('payroll.salaries')) names (name)
+SELECT table_name FROM information_schema.tables WHERE table_schema = 'payroll' ORDER BY 1
+SELECT DISTINCT table_name FROM information_schema.columns WHERE table_schema = 'payroll' ORDER BY 1
+SELECT sequence_name FROM information_schema.sequences WHERE sequence_schema = 'payroll' ORDER BY 1
 SELECT '{payroll.salaries}'::regclass[]
 SELECT 'payroll.grade'::regtype
 SELECT count(*) FROM pg_attribute WHERE attrelid = 'payroll.salaries'::regclass
