@@ -3,10 +3,13 @@ package certs
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"io"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -125,4 +128,21 @@ func TestGenerateSyncsTheDirectories(t *testing.T) {
 	require.NoError(t, Generate(directory, nil, time.Hour))
 	require.Equal(t, []string{"certs"}, syncedNames[parent])
 	require.ElementsMatch(t, []string{"ca.key", "ca.crt", "node.key", "node.crt", "monitor.key", "monitor.crt"}, syncedNames[directory])
+}
+
+func TestFailedCertificateWriteKeepsTheKeyPair(t *testing.T) {
+	// The file size limit applies to a whole process, so a child renews.
+	const directoryVariable = "ORDEX_TEST_CERTS_DIRECTORY"
+	if directory := os.Getenv(directoryVariable); directory != "" {
+		const maxFileBytes = 400 // A key fits, and a certificate does not.
+		require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: maxFileBytes, Max: maxFileBytes}))
+		fmt.Println(Generate(directory, nil, time.Hour))
+		return
+	}
+	directory := generateDirectory(t, "db.example")
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), directoryVariable+"="+directory)
+	output, err := child.CombinedOutput()
+	require.Contains(t, string(output), syscall.EFBIG.Error(), err)
+	require.NoError(t, verifyNodeCertificate(t, directory, directory, "db.example"))
 }

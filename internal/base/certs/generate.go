@@ -5,6 +5,7 @@
 package certs
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -126,7 +127,7 @@ func newTemplate(commonName string, validity time.Duration, usages ...x509.ExtKe
 	}
 }
 
-// issueKeyPair writes base.key and base.crt. If template is invalid, both stay as they are.
+// issueKeyPair writes base.key and base.crt. It replaces neither until both are on disk.
 func issueKeyPair(base string, template *x509.Certificate, issuer *tls.Certificate) error {
 	key, err := generateKey()
 	if err != nil {
@@ -136,10 +137,15 @@ func issueKeyPair(base string, template *x509.Certificate, issuer *tls.Certifica
 	if err != nil {
 		return err
 	}
+	pending, err := writePendingPEM(base+".crt", "CERTIFICATE", certificate, 0o644)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = pending.Cleanup() }()
 	if err := writeKey(base+".key", key); err != nil {
 		return err
 	}
-	return writePEM(base+".crt", "CERTIFICATE", certificate, 0o644)
+	return commitFile(pending, base+".crt")
 }
 
 func generateKey() (*ecdsa.PrivateKey, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }
@@ -170,7 +176,28 @@ func readPEM[Value any](path string, parse func([]byte) (Value, error)) (value V
 }
 
 func writePEM(path, blockType string, data []byte, mode fs.FileMode) error {
-	if err := renameio.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: data}), mode); err != nil {
+	pending, err := writePendingPEM(path, blockType, data, mode)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = pending.Cleanup() }()
+	return commitFile(pending, path)
+}
+
+// writePendingPEM writes and syncs a temporary file, which commitFile renames to path.
+func writePendingPEM(path, blockType string, data []byte, mode fs.FileMode) (*renameio.PendingFile, error) {
+	pending, err := renameio.NewPendingFile(path, renameio.WithPermissions(mode), renameio.WithExistingPermissions())
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(pem.Encode(pending, &pem.Block{Type: blockType, Bytes: data}), pending.Sync()); err != nil {
+		return nil, errors.Join(err, pending.Cleanup())
+	}
+	return pending, nil
+}
+
+func commitFile(pending *renameio.PendingFile, path string) error {
+	if err := pending.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
 	return filesync.SyncDirectory(vfs.Default, filepath.Dir(path))
