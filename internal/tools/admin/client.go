@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -77,7 +78,13 @@ func (c *Client) getView(ctx context.Context) (*feed.View, error) {
 }
 
 func findTable(view *feed.View, name string) (*metapb.Table, error) {
-	i := slices.IndexFunc(view.Catalog.ListTables(), func(table *metapb.Table) bool { return table.Name == name })
+	findIndex := func(key string) int {
+		return slices.IndexFunc(view.Catalog.ListTables(), func(table *metapb.Table) bool { return table.Name == key })
+	}
+	i := findIndex(name)
+	if i < 0 { // The key of a table in the schema public has no prefix.
+		i = findIndex(strings.TrimPrefix(name, "public."))
+	}
 	if i < 0 {
 		return nil, fmt.Errorf("table %q does not exist", name)
 	}

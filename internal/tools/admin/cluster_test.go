@@ -77,6 +77,7 @@ func TestSplitScatterMergeAndDecommission(t *testing.T) {
 		require.NoError(t, f.Split(ctx, "items", count, nil))
 		require.EqualValues(t, 2*count, f.getStatus().RangeCount)
 	}
+	require.NoError(t, f.Split(ctx, "public.items", 16, nil))
 	require.ErrorContains(t, f.Split(ctx, "missing", 2, nil), `table "missing" does not exist`)
 
 	require.NoError(t, f.Scatter(ctx, "items", nil))
