@@ -23,7 +23,7 @@ type BackupSummary struct {
 	ByteCount uint64
 	// OmittedForeignKeys are the keys to other tables of a table that was restored alone.
 	OmittedForeignKeys []backup.ForeignKey
-	// DifferingObjects are the existing schemas and roles that a restore left unchanged, although the backup has others.
+	// DifferingObjects has a warning for each object that differs from the backup's after a restore.
 	DifferingObjects []string
 }
 

@@ -32,6 +32,7 @@ type restoredCatalog struct {
 	isPartial   bool
 	omittedKeys []backup.ForeignKey
 	settings    map[string]string
+	warnings    []string
 }
 
 func selectRestoredEntries(manifest *bulkpb.Manifest, tableName, newTableName string) (*restoredCatalog, error) {

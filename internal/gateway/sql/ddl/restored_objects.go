@@ -3,6 +3,7 @@ package ddl
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
@@ -27,7 +28,7 @@ func listRestoredRequirements(saved *catalog.Catalog, entry catalog.Entry) []uin
 // single table needs. What only a reused object needs in the backup is left out.
 func (r *restoredCatalog) selectObjects(schema *catalog.Catalog) error {
 	if r.isPartial {
-		r.reuseSerialSequences(schema)
+		r.reuseSharedSequences(schema)
 	}
 	isVisited := map[uint32]bool{}
 	for pendingIDs := r.requiredIDs; len(pendingIDs) > 0; pendingIDs = pendingIDs[1:] {
@@ -58,20 +59,31 @@ func (r *restoredCatalog) selectObjects(schema *catalog.Catalog) error {
 	return nil
 }
 
-// reuseSerialSequences lets the serial columns of a single table use the existing sequences with their names that no column
-// owns. The restore of another table that shares such a sequence creates it that way.
-func (r *restoredCatalog) reuseSerialSequences(schema *catalog.Catalog) {
+// reuseSharedSequences lets the serial and identity columns of a single table use the sequences that the restore of
+// another table has created for them: those with their names and options that no column owns.
+func (r *restoredCatalog) reuseSharedSequences(schema *catalog.Catalog) {
 	table := r.tables[0]
 	for _, sequence := range table.ListSequenceObjects() {
 		column, saved := &table.Columns[sequence.Dependencies[0].Columns[0]], r.saved.GetObject(sequence.ID)
 		existing := r.findExisting(schema, saved)
-		if column.SequenceObject.IsSerial && sequence.Name == saved.Name && existing != nil && len(existing.Dependencies) == 0 {
+		isShared := slices.ContainsFunc(r.saved.ListTables(), func(other *catalog.Table) bool {
+			return other.ID != table.ID && slices.Contains(catalog.ListReferencedIDs(other), saved.ID)
+		})
+		if isShared && sequence.Name == saved.Name && existing != nil && len(existing.Dependencies) == 0 && haveSameValues(saved.Sequence, existing.Sequence) {
 			removeIdentity(column)
 			name := catalog.FormatName(saved)
 			column.Default, column.DefaultDependencies = catalog.FormatNextValueCall(name), []catalog.Dependency{{ID: saved.ID, Name: name}}
 			r.reused = append(r.reused, reusedObject{saved, existing})
+			r.warnings = append(r.warnings, fmt.Sprintf(
+				"column %q has a default that calls the existing sequence %s in place of its own sequence, so inserts need USAGE on it", column.Name, name))
 		}
 	}
+}
+
+func haveSameValues(a, b *catalog.Sequence) bool {
+	firstLow, firstHigh := a.GetBounds()
+	secondLow, secondHigh := b.GetBounds()
+	return a.Increment == b.Increment && a.Cycles == b.Cycles && firstLow == secondLow && firstHigh == secondHigh
 }
 
 // findExisting returns the object of schema that has the name of saved, unless the restore replaces that object.
@@ -159,13 +171,14 @@ func (s *statement) advanceToSavedSequence(current, saved *catalog.Sequence) (*c
 	return s.advanceSequence(current, last)
 }
 
-// listDifferingObjects describes the reused schemas and roles of a full restore whose privileges or settings are not those
-// in the backup. It must follow assignRestoredIDs.
-func (r *restoredCatalog) listDifferingObjects() (descriptions []string) {
+// listDifferingObjects returns warnings about what differs from the backup, such as the privileges or settings of the reused
+// schemas and roles of a full restore. It must follow assignRestoredIDs.
+func (r *restoredCatalog) listDifferingObjects() []string {
+	warnings := slices.Clone(r.warnings)
 	for _, object := range r.reused {
 		if !r.isPartial && !haveSameDescriptor(object.saved, object.existing) {
-			descriptions = append(descriptions, catalog.DescribeEntry(object.existing))
+			warnings = append(warnings, catalog.DescribeEntry(object.existing)+" already exists and is unchanged, although its properties differ in the backup")
 		}
 	}
-	return descriptions
+	return warnings
 }

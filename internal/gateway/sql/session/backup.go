@@ -29,7 +29,7 @@ func (p *portal) restore(arguments []types.Datum) ([][]string, error) {
 		return nil, err
 	}
 	for _, description := range summary.DifferingObjects {
-		p.sendWarning(pgerrcode.Warning, description+" already exists and is unchanged, although its properties differ in the backup")
+		p.sendWarning(pgerrcode.Warning, description)
 	}
 	omittedKeys, err := json.Marshal(summary.OmittedForeignKeys)
 	return formatRow(summary.Name, summary.TableCount, summary.ByteCount, string(omittedKeys)), err
