@@ -6,3 +6,4 @@
 - **Fix:** Both are refused as in PostgreSQL. For existing sequences, `ordex.dump_mode` permits them, and the dump names the owner. All owners now precede the grants.
 - **Test:** `TestOwnedSequenceKeepsItsSchemaAndOwner`.
 - **Cost:** PostgreSQL refuses the dump of such an existing sequence until it is moved back or gets `OWNED BY NONE`.
+- **Later:** This caused a regression, and was partly replaced: see [bug-psql-refuses-released-dump-with-reserved-name.md](bug-psql-refuses-released-dump-with-reserved-name.md).

@@ -6,3 +6,4 @@
 - **Fix:** They do not apply under `ordex.dump_mode`.
 - **Test:** `TestRestoreIgnoresDefaultPrivilegesOfTarget`.
 - **Cost:** Grants that are expected from default privileges must be given after the restore.
+- **Later:** This caused a regression, and was partly replaced: see [bug-dump-mode-outlasts-psql-load.md](bug-dump-mode-outlasts-psql-load.md).

@@ -7,3 +7,4 @@
 - **Rejected:** Adding them as `NOT VALID` would change the restored constraint.
 - **Test:** `TestRowsThatPassedMutableChecksAreRestored`.
 - **Cost:** Rows that were edited in a dump are not checked against such a constraint. PostgreSQL still refuses a row that the clock has made invalid, as with pg_dump.
+- **Later:** This caused a regression, and was partly replaced: see [bug-dump-mode-outlasts-psql-load.md](bug-dump-mode-outlasts-psql-load.md).

@@ -4,11 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
+	pg "github.com/pganalyze/pg_query_go/v6"
 	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
@@ -57,8 +56,9 @@ func removeSubject(facts []fact, subject string) []fact {
 }
 
 const (
-	relations   = " pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace AND " + userSchemas
-	columnJoins = relations + " JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND relkind IN ('r', 'v')"
+	relationName = "quote_ident(nspname) || '.' || quote_ident(relname)"
+	relations    = " pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace AND " + userSchemas
+	columnJoins  = relations + " JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND relkind IN ('r', 'v')"
 )
 
 // portableQueries give the same rows on Ordex and on PostgreSQL. The first column is the subject.
@@ -87,11 +87,11 @@ var effectivePrivilegeQueries = map[string]string{
 			WHEN relkind IN ('r', 'v') AND privilege <> 'USAGE' THEN has_table_privilege(r.oid, c.oid, privilege) END`,
 }
 
+const defaultKind = "default"
+
 var ordexQueries = map[string]string{
-	"column type": "SELECT '', nspname, relname, attname, format_type(atttypid, atttypmod), attcollation FROM" + columnJoins,
-	// A string with a backslash has two spellings.
-	"default": `SELECT '', nspname, relname, attname, CASE WHEN starts_with(sql, 'E''') THEN replace(substr(sql, 2), '\\', '\') ELSE sql END FROM` + columnJoins +
-		" JOIN pg_attrdef ON adrelid = c.oid AND adnum = attnum, LATERAL (SELECT pg_get_expr(adbin, adrelid) AS sql) AS expression",
+	"column type":           "SELECT '', nspname, relname, attname, format_type(atttypid, atttypmod), attcollation FROM" + columnJoins,
+	defaultKind:             "SELECT '', nspname, relname, attname, pg_get_expr(adbin, adrelid) FROM" + columnJoins + " JOIN pg_attrdef ON adrelid = c.oid AND adnum = attnum",
 	"constraint definition": "SELECT '', nspname, relname, conname, pg_get_constraintdef(k.oid) FROM" + relations + " JOIN pg_constraint k ON conrelid = c.oid",
 	"grant":                 "SELECT '', nspname, relname, item FROM" + relations + ", unnest(relacl) AS item",
 	"index definition":      "SELECT '', indexdef FROM pg_indexes",
@@ -105,11 +105,23 @@ var ordexQueries = map[string]string{
 	"constraint comment": "SELECT '', statement FROM ordex_dump_statements WHERE starts_with(statement, 'COMMENT ON CONSTRAINT')",
 }
 
+// normalizeExpression gives one spelling to a string with a backslash.
+func normalizeExpression(t *testing.T, expression string) string {
+	tree, err := pg.Parse("SELECT " + expression)
+	require.NoError(t, err)
+	normalized, err := pg.Deparse(tree)
+	require.NoError(t, err)
+	return normalized
+}
+
 // listFacts returns the results of queries, and the rows of all tables and views.
 func listFacts(t *testing.T, client *sqltest.Client, queries ...map[string]string) (facts []fact) {
 	for _, queriesByKind := range queries {
 		for kind, query := range queriesByKind {
 			for _, row := range mustQueryRows(t, client, query) {
+				if kind == defaultKind {
+					row[len(row)-1] = normalizeExpression(t, row[len(row)-1])
+				}
 				facts = append(facts, fact{subject: row[0], text: fmt.Sprintf("%s %q", kind, row)})
 			}
 		}
@@ -151,40 +163,6 @@ func listSequenceStates(t *testing.T, client *sqltest.Client, names [][]string) 
 	return states
 }
 
-// nextValue is the first value that a sequence gives after the backup and the dump.
-type nextValue struct {
-	call             string
-	value, increment int64
-}
-
-// takeNextValues advances each sequence that does not cycle and is not exhausted.
-func takeNextValues(t *testing.T, client *sqltest.Client) (values []nextValue) {
-	for _, sequence := range mustQueryRows(t, client, "SELECT quote_ident(schemaname) || '.' || quote_ident(sequencename), increment_by FROM pg_sequences WHERE NOT cycle") {
-		next := nextValue{call: "SELECT nextval(" + quoteLiteral(sequence[0]) + "::regclass)"}
-		if rows, code := queryRows(t, client, next.call); code == "" {
-			next.value, next.increment = parseInteger(t, rows[0][0]), parseInteger(t, sequence[1])
-			values = append(values, next)
-		}
-	}
-	return values
-}
-
-func parseInteger(t *testing.T, text string) int64 {
-	value, err := strconv.ParseInt(text, 10, 64)
-	require.NoError(t, err)
-	return value
-}
-
-// assertNextValues requires that no value repeats. A restore may skip those that a gateway had reserved or that a column holds.
-func assertNextValues(t *testing.T, client *sqltest.Client, expected []nextValue) {
-	for _, next := range expected {
-		if rows, code := queryRows(t, client, next.call); code != "2200H" && assert.Empty(t, code, next.call) {
-			distance := parseInteger(t, rows[0][0]) - next.value
-			assert.True(t, distance%next.increment == 0 && distance/next.increment >= 0, "%s gave %s, but %d in the source", next.call, rows[0][0], next.value)
-		}
-	}
-}
-
 // listInsertPrivileges tries each role, since no catalog shows that a serial column needs no privilege on its sequence.
 func listInsertPrivileges(t *testing.T, client *sqltest.Client) (facts []fact) {
 	tables := mustQueryRows(t, client, selectRelations("'r'"))
@@ -197,4 +175,61 @@ func listInsertPrivileges(t *testing.T, client *sqltest.Client) (facts []fact) {
 		}
 	}
 	return facts
+}
+
+// listDefaultValues inserts a row of defaults into each table, and returns those that do not vary. It first drops the
+// constraints, the indexes and the other defaults, which could refuse the row, and the views, which depend on them.
+func listDefaultValues(t *testing.T, client *sqltest.Client) (facts []fact) {
+	const isStable = "coalesce(pg_get_expr(adbin, adrelid) !~* '(nextval|uuid_generate_v4)\\(|current_date', false)"
+	const columns = columnJoins + " AND relkind = 'r' LEFT JOIN pg_attrdef ON adrelid = c.oid AND adnum = attnum"
+	const alterColumn = "'ALTER TABLE ' || " + relationName + " || ' ALTER ' || quote_ident(attname)"
+	runGeneratedStatements(t, client,
+		"SELECT 'DROP VIEW IF EXISTS ' || "+relationName+" || ' CASCADE' FROM"+relations+" WHERE relkind = 'v'",
+		"SELECT 'ALTER TABLE ' || "+relationName+" || ' DROP CONSTRAINT IF EXISTS ' || quote_ident(conname) || ' CASCADE' FROM"+relations+
+			" JOIN pg_constraint ON conrelid = c.oid AND contype <> 'n'",
+		"SELECT 'DROP INDEX ' || "+relationName+" FROM"+relations+" WHERE relkind = 'i'",
+		"SELECT "+alterColumn+" || ' DROP DEFAULT' FROM"+columns+" WHERE atthasdef AND NOT "+isStable,
+		"SELECT "+alterColumn+" || ' DROP IDENTITY' FROM"+columns+" WHERE attidentity <> ''",
+		"SELECT "+alterColumn+" || ' DROP NOT NULL' FROM"+columns+" WHERE attnotnull")
+	for _, table := range mustQueryRows(t, client, "SELECT DISTINCT "+relationName+" FROM"+columns+" WHERE atthasdef") {
+		rows, code := queryRows(t, client, "INSERT INTO "+table[0]+" DEFAULT VALUES RETURNING *")
+		facts = append(facts, fact{text: fmt.Sprintf("defaults of %q: %q %q", table[0], rows, code)})
+	}
+	return facts
+}
+
+// runGeneratedStatements runs the statements that each query returns.
+func runGeneratedStatements(t *testing.T, client *sqltest.Client, queries ...string) {
+	for _, query := range queries {
+		for _, statement := range mustQueryRows(t, client, query) {
+			mustQueryRows(t, client, statement[0])
+		}
+	}
+}
+
+// listUnrestrictedResults makes every role a superuser, and returns the rows of all tables and views.
+func listUnrestrictedResults(t *testing.T, client *sqltest.Client) []fact {
+	runGeneratedStatements(t, client, "SELECT 'ALTER ROLE ' || quote_ident(rolname) || ' SUPERUSER' FROM pg_roles WHERE NOT rolsuper")
+	return listFacts(t, client)
+}
+
+// listViewsOfRole returns the views that run with the privileges of role or of a member, and those that may read them.
+func listViewsOfRole(t *testing.T, client *sqltest.Client, role string) map[string]bool {
+	isMember := map[string]bool{role: true}
+	memberships := mustQueryRows(t, client, "SELECT pg_get_userbyid(member), pg_get_userbyid(roleid) FROM pg_auth_members")
+	for range memberships {
+		for _, membership := range memberships {
+			isMember[membership[0]] = isMember[membership[0]] || isMember[membership[1]]
+		}
+	}
+	views := mustQueryRows(t, client, "SELECT quote_ident(schemaname) || '.' || quote_ident(viewname), quote_ident(viewname), definition, viewowner FROM pg_views")
+	isListed := map[string]bool{}
+	for range views {
+		for _, view := range views {
+			isListed[view[0]] = isMember[view[3]] || slices.ContainsFunc(views, func(other []string) bool {
+				return isListed[other[0]] && strings.Contains(view[2], other[1])
+			})
+		}
+	}
+	return isListed
 }

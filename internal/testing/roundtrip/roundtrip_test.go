@@ -2,6 +2,7 @@
 package roundtrip
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -44,11 +45,38 @@ func startCluster(t *testing.T) (dsn string) {
 	}).DSNs[0]
 }
 
-func runCommand(t *testing.T, input, program string, arguments ...string) {
+func runCommand(t *testing.T, input, program string, arguments ...string) string {
 	command := exec.CommandContext(t.Context(), program, arguments...)
 	command.Stdin = strings.NewReader(input)
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s: %s", arguments[0], output[max(0, len(output)-1500):])
+	return string(output)
+}
+
+func loadWithPsql(t *testing.T, dsn, dump string) {
+	binaryDirectory, err := postgres.FindBinaryDirectory()
+	if errors.Is(err, postgres.ErrNotInstalled) && os.Getenv("CI") == "" {
+		t.Skip(err)
+	}
+	require.NoError(t, err)
+	runCommand(t, dump, filepath.Join(binaryDirectory, "psql"), "-Xq", "-v", "ON_ERROR_STOP=1", dsn)
+}
+
+// writeDump also reports whether the command has named an object that PostgreSQL refuses.
+func writeDump(t *testing.T, dsn, path string) (dump string, isPortable bool) {
+	output := runCommand(t, "", getBinary(t), "dump", "--dsn", dsn, "--file", path)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return string(content), !strings.Contains(output, "PostgreSQL will refuse")
+}
+
+// portabilityQueries give the statements that change the objects which PostgreSQL refuses.
+var portabilityQueries = []string{
+	"SELECT 'ALTER TABLE ' || " + relationName + " || ' RENAME xmin TO x_min' FROM" + columnJoins + " WHERE attname = 'xmin' AND relkind = 'r'",
+	"SELECT 'ALTER TYPE ' || " + relationName + " || ' RENAME TO enum_' || t.oid::text FROM" + relations +
+		" JOIN pg_type t ON typnamespace = n.oid AND typname = relname WHERE typtype = 'e' AND relkind <> 'i'",
+	"SELECT 'ALTER SEQUENCE ' || " + relationName + " || ' OWNED BY NONE' FROM" + relations + ` JOIN pg_depend ON objid = c.oid WHERE relkind = 'S'
+		AND EXISTS (SELECT FROM pg_class t WHERE t.oid = refobjid AND (t.relowner <> c.relowner OR t.relnamespace <> c.relnamespace))`,
 }
 
 // buildSchema runs setupStatements and then random ones. All are logged if the test fails.
@@ -72,7 +100,10 @@ func buildSchema(t *testing.T, dsn string, seed uint64, namePrefix string, round
 type snapshot struct {
 	seed                                   uint64
 	facts, portableFacts, insertPrivileges []fact
+	unrestrictedResults, defaultValues     []fact
 	nextValues                             []nextValue
+	// viewsOfSharedRole may have other privileges in a target with sharedStatements.
+	viewsOfSharedRole map[string]bool
 	// sharedStatements create a role and a schema with names that the source has.
 	sharedStatements []string
 }
@@ -89,7 +120,7 @@ func TestRandomSchemasAreRestored(t *testing.T) {
 func testSeed(t *testing.T, seed uint64) {
 	dsn, dumpPath, backupPath := startCluster(t), filepath.Join(t.TempDir(), "dump.sql"), t.TempDir()
 	buildSchema(t, dsn, seed, "", 5)
-	runCommand(t, "", getBinary(t), "dump", "--dsn", dsn, "--file", dumpPath)
+	dump, isPortable := writeDump(t, dsn, dumpPath)
 	runCommand(t, "", getBinary(t), "backup", "--dsn", dsn, "--to", backupPath)
 	client := sqltest.Connect(t, dsn)
 	source := &snapshot{
@@ -101,6 +132,10 @@ func testSeed(t *testing.T, seed uint64) {
 			source.sharedStatements = append(source.sharedStatements, "CREATE "+kind+" "+names[0][0])
 		}
 	}
+	if roles := mustQueryRows(t, client, "SELECT rolname FROM pg_roles WHERE rolname <> 'ordex' ORDER BY quote_ident(rolname) LIMIT 1"); len(roles) > 0 {
+		source.viewsOfSharedRole = listViewsOfRole(t, client, roles[0][0])
+	}
+	source.unrestrictedResults, source.defaultValues = listUnrestrictedResults(t, client), listDefaultValues(t, client)
 	for kind, arguments := range map[string][]string{"dump": {"--file", dumpPath}, "backup": {"--from", backupPath}} {
 		restore := func(t *testing.T, dsn string) {
 			runCommand(t, "", getBinary(t), append([]string{"restore", "--dsn", dsn}, arguments...)...)
@@ -108,7 +143,28 @@ func testSeed(t *testing.T, seed uint64) {
 		t.Run(kind+" into empty cluster", func(t *testing.T) { source.testEmptyTarget(t, restore) })
 		t.Run(kind+" into non-empty cluster", func(t *testing.T) { source.testNonEmptyTarget(t, restore) })
 	}
-	t.Run("dump into PostgreSQL", func(t *testing.T) { source.testPostgresTarget(t, dumpPath) })
+	t.Run("dump through psql", func(t *testing.T) {
+		source.testEmptyTarget(t, func(t *testing.T, dsn string) { loadWithPsql(t, dsn, dump) })
+	})
+	t.Run("dump into PostgreSQL", func(t *testing.T) {
+		if !isPortable {
+			source, dump = describePortableCopy(t, backupPath)
+		}
+		source.testPostgresTarget(t, dump)
+	})
+}
+
+// describePortableCopy restores a backup, changes the objects that PostgreSQL refuses, and dumps the result.
+func describePortableCopy(t *testing.T, backupPath string) (source *snapshot, dump string) {
+	dsn := startCluster(t)
+	runCommand(t, "", getBinary(t), "restore", "--dsn", dsn, "--from", backupPath)
+	client := sqltest.Connect(t, dsn)
+	runGeneratedStatements(t, client, portabilityQueries...)
+	dump, isPortable := writeDump(t, dsn, filepath.Join(t.TempDir(), "dump.sql"))
+	require.True(t, isPortable)
+	return &snapshot{
+		portableFacts: listFacts(t, client, portableQueries, effectivePrivilegeQueries), nextValues: takeNextValues(t, client), defaultValues: listDefaultValues(t, client),
+	}, dump
 }
 
 func (s *snapshot) testEmptyTarget(t *testing.T, restore func(*testing.T, string)) {
@@ -122,6 +178,8 @@ func (s *snapshot) testEmptyTarget(t *testing.T, restore func(*testing.T, string
 	assertSameFacts(t, s.facts, facts)
 	assertSameFacts(t, s.insertPrivileges, listInsertPrivileges(t, client))
 	assertNextValues(t, client, s.nextValues)
+	assertSameFacts(t, s.unrestrictedResults, listUnrestrictedResults(t, client))
+	assertSameFacts(t, s.defaultValues, listDefaultValues(t, client))
 }
 
 func (s *snapshot) testNonEmptyTarget(t *testing.T, restore func(*testing.T, string)) {
@@ -138,9 +196,9 @@ func (s *snapshot) testNonEmptyTarget(t *testing.T, restore func(*testing.T, str
 	if !hasSubject(facts, publicSubject) { // A dump does not show the built-in schema if that is empty and unchanged.
 		restoredFacts = removeSubject(restoredFacts, publicSubject)
 	}
-	// A view has the privileges of its owner, which differ if that is, or is a member of, an existing role.
+	// A view has the privileges of its owner, which differ if that is, or is a member of, an existing role. Its rows are compared last.
 	for _, denied := range slices.Concat(restoredFacts, facts) {
-		if denied.isDenied && !slices.ContainsFunc(existingFacts, func(existing fact) bool { return existing.relation == denied.relation }) {
+		if denied.isDenied && s.viewsOfSharedRole[denied.relation] {
 			isResult := func(item fact) bool { return item.relation == denied.relation }
 			restoredFacts, facts = slices.DeleteFunc(restoredFacts, isResult), slices.DeleteFunc(facts, isResult)
 		}
@@ -148,15 +206,14 @@ func (s *snapshot) testNonEmptyTarget(t *testing.T, restore func(*testing.T, str
 	assertSameFacts(t, append(restoredFacts, existingFacts...), facts)
 	assert.Equal(t, sequenceStates, listSequenceStates(t, client, sequences))
 	assertNextValues(t, client, s.nextValues)
+	assertSameFacts(t, s.unrestrictedResults, slices.DeleteFunc(listUnrestrictedResults(t, client), func(result fact) bool {
+		return slices.ContainsFunc(existingFacts, func(existing fact) bool { return existing.relation == result.relation })
+	}))
 }
 
-func (s *snapshot) testPostgresTarget(t *testing.T, dumpPath string) {
-	dsn := clustertest.StartPostgres(t, "timezone=UTC").DSN
-	binaryDirectory, err := postgres.FindBinaryDirectory()
-	require.NoError(t, err)
-	dump, err := os.ReadFile(dumpPath)
-	require.NoError(t, err)
-	runCommand(t, hashBucketsPattern.ReplaceAllString(string(dump), ""), filepath.Join(binaryDirectory, "psql"), "-Xq", "-v", "ON_ERROR_STOP=1", dsn)
+func (s *snapshot) testPostgresTarget(t *testing.T, dump string) {
+	dsn := clustertest.StartPostgres(t, "timezone=UTC", "statement_timeout=5min", "temp_file_limit=256MB").DSN
+	loadWithPsql(t, dsn, hashBucketsPattern.ReplaceAllString(dump, ""))
 	client := sqltest.Connect(t, dsn)
 	facts := listFacts(t, client, portableQueries, effectivePrivilegeQueries)
 	for i := range facts {
@@ -165,4 +222,5 @@ func (s *snapshot) testPostgresTarget(t *testing.T, dumpPath string) {
 	}
 	assertSameFacts(t, s.portableFacts, facts)
 	assertNextValues(t, client, s.nextValues)
+	assertSameFacts(t, s.defaultValues, listDefaultValues(t, client))
 }

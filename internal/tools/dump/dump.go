@@ -3,12 +3,13 @@
 // A dump is an SQL script that psql can also run, on Ordex or on PostgreSQL. Its first line has the
 // format version. Roles, schemas and types follow, and then each table with its definition, its rows in
 // COPY's text format and its other indexes. Then come the constraints that need all rows, the other
-// objects, the values of the sequences and the database's settings. The last line
+// objects, the values of the sequences, the database's settings and the validation of constraints. The last line
 // has the number of rows, so that a truncated file is never taken for a complete one.
 package dump
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,9 +32,9 @@ const (
 	bufferBytes   = 1 << 20
 	// sessionStatements make the names and strings of a dump mean the same whatever the defaults of the loading session are.
 	sessionStatements = "SET client_encoding = 'UTF8';\nSET standard_conforming_strings = on;\n" + setSearchPath + ";\n" + setDumpMode + ";\n"
-	// setDumpMode does nothing on PostgreSQL and on a gateway that lacks the settings.
-	setDumpMode = "SELECT set_config(name, 'on', false) FROM pg_catalog.pg_settings WHERE name IN ('" +
-		catalog.DumpModeSetting + "', '" + catalog.AllowReservedNamesSetting + "')"
+	// setDumpMode and resetDumpMode do nothing on PostgreSQL and on a gateway that lacks the setting.
+	setDumpMode   = "SELECT set_config(name, 'on', false) FROM pg_catalog.pg_settings WHERE name = '" + catalog.DumpModeSetting + "'"
+	resetDumpMode = "SELECT set_config(name, 'off', false) FROM pg_catalog.pg_settings WHERE name = '" + catalog.DumpModeSetting + "'"
 
 	// These psql commands skip the settings and privileges of the database in a PostgreSQL database with another name.
 	settingsCondition = "SELECT current_database() = 'ordex' AS is_ordex"
@@ -53,6 +54,9 @@ func Write(ctx context.Context, dsn string, destination io.Writer) (rowCount int
 		return 0, err
 	}
 	defer connection.Close(ctx)
+	if err := raiseMemoryBudget(ctx, connection.PgConn()); err != nil {
+		return 0, err
+	}
 	if _, err := connection.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; "+setSearchPath+"; "+setDumpMode); err != nil {
 		return 0, err
 	}
@@ -67,23 +71,42 @@ func Write(ctx context.Context, dsn string, destination io.Writer) (rowCount int
 	if err := checkViews(ctx, connection); err != nil {
 		return 0, err
 	}
+	if err := reportUnportableObjects(ctx, connection); err != nil {
+		return 0, fmt.Errorf("list objects that PostgreSQL refuses: %w", err)
+	}
+	checks, err := listMutableChecks(ctx, connection)
+	if err != nil {
+		return 0, fmt.Errorf("list constraints: %w", err)
+	}
+	definitions := map[string]string{}
+	for _, check := range checks {
+		definitions[check.TableName] += check.TableDefinition
+	}
 	// The writer keeps its first error for Flush.
 	output := bufio.NewWriterSize(destination, bufferBytes)
 	fmt.Fprint(output, headerLine, sessionStatements)
+	setTimeZone := "SET timezone = 'UTC'"
 	for _, setting := range settings {
 		if strings.EqualFold(setting.Name, "timezone") { // A CHECK can depend on it.
-			fmt.Fprintf(output, "SET %s;\n", catalog.FormatSetting(setting.Name, setting.Value))
+			setTimeZone = "SET " + catalog.FormatSetting(setting.Name, setting.Value)
+			fmt.Fprint(output, setTimeZone, ";\n")
 		}
 	}
 	if err := writeStatements(ctx, connection, output, "SELECT statement FROM pg_catalog.ordex_dump_statements WHERE NOT is_after_tables"); err != nil {
 		return 0, fmt.Errorf("dump objects: %w", err)
 	}
 	for _, table := range tables {
+		table.Value = cmp.Or(definitions[table.Name], table.Value)
 		tableRowCount, err := writeTable(ctx, connection, output, table)
 		if err != nil {
 			return 0, fmt.Errorf("dump table %q: %w", table.Name, err)
 		}
 		rowCount += tableRowCount
+	}
+	for _, check := range checks {
+		if err := check.writeAddition(output); err != nil {
+			return 0, err
+		}
 	}
 	for _, query := range []string{finalConstraintsQuery, "SELECT statement FROM pg_catalog.ordex_dump_statements WHERE is_after_tables"} {
 		if err := writeStatements(ctx, connection, output, query); err != nil {
@@ -94,6 +117,13 @@ func Write(ctx context.Context, dsn string, destination io.Writer) (rowCount int
 		return 0, fmt.Errorf("dump sequences: %w", err)
 	}
 	writeDatabaseSettings(output, settings)
+	fmt.Fprint(output, resetDumpMode, ";\n")
+	// These come last, since the clock can make one fail, and psql may then stop.
+	for _, check := range checks {
+		if err := check.writeValidation(ctx, connection, output, setTimeZone); err != nil {
+			return 0, fmt.Errorf("evaluate constraint %s of table %s: %w", check.Name, check.TableName, err)
+		}
+	}
 	fmt.Fprintf(output, "\n"+trailerFormat, rowCount)
 	return rowCount, output.Flush()
 }

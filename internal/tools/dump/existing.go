@@ -52,6 +52,7 @@ func (r *restorer) listExistingObjects(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		r.recordDefaultGrantees(tree.Stmts[0].Stmt)
 		changed := getChangedObject(tree.Stmts[0].Stmt)
 		r.existing[changed], r.existingStatements[string(row[0])+";"] = true, true
 		isEmpty = isEmpty && (changed == publicSchema || changed == currentUser)

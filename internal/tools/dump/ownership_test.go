@@ -6,26 +6,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ordex.invalid/ordex.git/internal/testing/clustertest"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 )
 
 func TestOwnedSequenceKeepsItsSchemaAndOwner(t *testing.T) {
 	t.Parallel()
 	dsn := sqltest.StartCluster(t).DSNs[0]
-	client, reference := sqltest.Connect(t, dsn), sqltest.Connect(t, clustertest.StartPostgres(t).DSN)
-	for _, statement := range []string{
-		"CREATE ROLE shop; CREATE SCHEMA archive; CREATE TABLE orders (id int); CREATE SEQUENCE numbers OWNED BY orders.id",
-		"ALTER SEQUENCE numbers SET SCHEMA archive", "ALTER TABLE orders OWNER TO shop", "CREATE SEQUENCE codes OWNED BY orders.id",
-		"ALTER TABLE orders SET SCHEMA archive", "SELECT nextval('archive.numbers')",
-	} {
-		client.Expect(statement, reference.Run(statement))
-	}
-	// Earlier releases accepted this without the setting.
-	client.MustRun("SET ordex.dump_mode = on; CREATE SEQUENCE codes START 7 OWNED BY archive.orders.id; RESET ordex.dump_mode")
-	dumpAndRestore(t, dsn, "DROP TABLE archive.orders")
+	client := sqltest.Connect(t, dsn)
+	client.MustRun(`CREATE ROLE shop; CREATE SCHEMA archive; CREATE TABLE orders (id int); CREATE SEQUENCE numbers OWNED BY orders.id;
+		ALTER TABLE orders OWNER TO shop; CREATE SEQUENCE codes START 7 OWNED BY orders.id; ALTER SEQUENCE numbers SET SCHEMA archive`)
+	dumpAndRestore(t, dsn, "DROP TABLE orders")
 	client.Expect("SELECT schemaname, sequencename, sequenceowner FROM pg_sequences ORDER BY 1", "archive|numbers|shop\npublic|codes|ordex")
-	client.Expect("DROP TABLE archive.orders; SELECT count(*) FROM pg_sequences", "DROP TABLE\n0")
+	client.Expect("DROP TABLE orders; SELECT count(*) FROM pg_sequences", "DROP TABLE\n0")
 }
 
 func TestDumpIsRestoredWithoutOriginalPublicSchema(t *testing.T) {

@@ -43,6 +43,8 @@ type restorer struct {
 	existing           map[objectName]bool
 	existingStatements map[string]bool
 	hasPublicSchema    bool
+	// defaultGrantees has the quoted names of the roles in the default privileges of the target.
+	defaultGrantees []string
 	// dropStatements undo the statements that have created something, last first. lastDropStatements, for roles and schemas,
 	// have their own transaction, since they fail if another client has begun to use one.
 	dropStatements, lastDropStatements []string
@@ -70,7 +72,7 @@ func Restore(ctx context.Context, dsn string, source io.Reader, connectionCount 
 		if err := connection.Exec(ctx, setSearchPath+"; "+setDumpMode).Close(); err != nil {
 			return 0, err
 		}
-		if err := keepClockLiterals(ctx, connection); err != nil {
+		if err := cmp.Or(keepClockLiterals(ctx, connection), raiseMemoryBudget(ctx, connection)); err != nil {
 			return 0, err
 		}
 		r.connections <- connection
@@ -180,6 +182,11 @@ func (r *restorer) runStatement(ctx context.Context, statement string) error {
 		return r.executeOnAllConnections(ctx, statement)
 	case changed.kind != "":
 		r.propertyStatements = append(r.propertyStatements, statement)
+	case isValidation(node):
+		if err = r.executeStatement(ctx, statement, node); !isCheckFailure(err) {
+			return err
+		}
+		slog.Warn("a row does not pass a CHECK at this time and in this session, so it stays NOT VALID", "statement", strings.TrimSpace(statement), "error", err)
 	default:
 		return r.executeStatement(ctx, qualifyTargets(statement, node), node)
 	}
@@ -208,7 +215,7 @@ func (r *restorer) executeStatement(ctx context.Context, statement string, node 
 	// A canceled statement could still commit after the cleanup.
 	ctx, cancel := delayCancellation(ctx)
 	defer cancel()
-	err := connection.Exec(ctx, statement).Close()
+	err := connection.Exec(ctx, statement+r.formatRevocation(node)).Close()
 	if created.kind == roleKind && sqlclient.GetSQLState(err) == pgerrcode.DuplicateObject {
 		r.existing[created] = true
 		return nil

@@ -3,6 +3,8 @@ package dump
 import (
 	"fmt"
 	"io"
+	"log/slog"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -134,10 +136,14 @@ func TestRestoreIgnoresDefaultPrivilegesOfTarget(t *testing.T) {
 	t.Parallel()
 	dsn := sqltest.StartCluster(t).DSNs[0]
 	client := sqltest.Connect(t, dsn)
-	client.MustRun("CREATE TABLE salaries (amount int); CREATE ROLE dashboard; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO dashboard")
-	dumpAndRestore(t, dsn, "DROP TABLE salaries")
-	client.MustRun("SET ROLE dashboard")
-	client.Expect("TABLE salaries", "ERROR 42501")
+	client.MustRun("CREATE TABLE salaries (amount int); CREATE ROLE dashboard")
+	client.MustRun(`CREATE VIEW totals AS TABLE salaries; CREATE SEQUENCE numbers; CREATE TABLE offices (id serial); GRANT SELECT ON offices TO dashboard;
+		ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO dashboard; ALTER DEFAULT PRIVILEGES GRANT SELECT ON SEQUENCES TO PUBLIC`)
+	dumpAndRestore(t, dsn, "DROP TABLE salaries, offices CASCADE; DROP SEQUENCE numbers")
+	client.MustRun("SET ROLE dashboard; TABLE offices")
+	for _, relation := range []string{"salaries", "totals", "numbers", "offices_id_seq"} {
+		client.Expect("TABLE "+relation, "ERROR 42501")
+	}
 }
 
 func TestRowThatAddedColumnEnlargedIsRestored(t *testing.T) {
@@ -158,29 +164,55 @@ func TestRowThatAddedColumnEnlargedIsRestored(t *testing.T) {
 	require.ErrorContains(t, err, "a restore accepts at most")
 }
 
-func TestNamesThatPostgresRefusesNeedSetting(t *testing.T) {
+// The test is not parallel, since it replaces the default logger.
+func TestObjectsThatPostgresRefusesAreRestoredAndReported(t *testing.T) {
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	client.MustRun(`CREATE TABLE boxes (xmin int, id int); ALTER TABLE boxes RENAME id TO xmax; CREATE TYPE boxes AS ENUM ();
+		CREATE VIEW corners AS SELECT 1 AS xmin, 'missing'::regclass::text; CREATE SCHEMA other; CREATE TYPE other.corners AS ENUM ();
+		CREATE SEQUENCE numbers OWNED BY boxes.xmin; ALTER SEQUENCE numbers SET SCHEMA other`)
+	var log strings.Builder
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(slog.NewTextHandler(&log, nil)))
+	dump := writeDump(t, dsn)
+	require.Equal(t, []string{"column public.boxes.xmax", "column public.boxes.xmin", "relation public.boxes", "sequence other.numbers", "view public.corners"},
+		listReportedObjects(log.String()))
+	const dropStatements = "DROP TABLE boxes; DROP TYPE boxes; DROP VIEW corners; DROP SCHEMA other CASCADE"
+	client.MustRun(dropStatements)
+	runPsql(t, dsn, dump)
+	require.Equal(t, dump, dumpAndRestore(t, dsn, dropStatements))
+	require.Equal(t, dump, writeDump(t, dsn))
+
+	client.MustRun(dropStatements)
+	runPsql(t, dsn, headerLine+"CREATE TYPE boxes AS ENUM (); CREATE TABLE boxes (xmin int, ctid int);")
+}
+
+func listReportedObjects(log string) (objects []string) {
+	for _, match := range regexp.MustCompile(`object="(.*?)"`).FindAllStringSubmatch(log, -1) {
+		objects = append(objects, match[1])
+	}
+	return objects
+}
+
+func TestSmallMemoryBudgetOfDatabaseIsIgnored(t *testing.T) {
 	t.Parallel()
 	dsn := sqltest.StartCluster(t).DSNs[0]
 	client := sqltest.Connect(t, dsn)
-	reference := sqltest.Connect(t, clustertest.StartPostgres(t).DSN)
-	for _, statement := range []string{
-		"CREATE TABLE boxes (id int); CREATE TYPE status AS ENUM (); CREATE SCHEMA other; CREATE TABLE other.status (id int)",
-		"CREATE TABLE corners (xmin int)", "ALTER TABLE boxes ADD ctid int", "ALTER TABLE boxes RENAME id TO xmax", "CREATE VIEW corners AS SELECT 1 AS xmin",
-		"CREATE TABLE status (id int)", "CREATE VIEW status AS SELECT 1", "CREATE SEQUENCE status", "ALTER TABLE boxes RENAME TO status",
-		"ALTER TABLE other.status SET SCHEMA public", "ALTER TYPE status SET SCHEMA other", "CREATE TYPE boxes AS ENUM ()",
-		"ALTER TYPE status RENAME TO corners", "CREATE INDEX status ON boxes (id)",
-	} {
-		client.Expect(statement, reference.Run(statement))
-	}
-	client.MustRun("SET ordex.allow_reserved_names = on; ALTER TABLE boxes ADD xmin int; CREATE TYPE boxes AS ENUM ()")
-	const dropStatements = "DROP TABLE boxes; DROP TYPE boxes, status; DROP VIEW corners; DROP SCHEMA other CASCADE"
-	dump := writeDump(t, dsn)
-	client.MustRun(dropStatements)
-	runPsql(t, dsn, dump)
-	client.MustRun(dropStatements)
-	_, err := Restore(t.Context(), dsn, strings.NewReader(strings.Replace(dump, sessionStatements, "", 1)), 2)
-	require.NoError(t, err, "the dump of an earlier release has no session statements")
-	require.Equal(t, dump, writeDump(t, dsn))
+	client.MustRun("CREATE TABLE documents (id int PRIMARY KEY, body text); INSERT INTO documents VALUES (1, repeat('a', 2000000))")
+	client.MustRun("ALTER DATABASE ordex SET ordex.query_memory_budget = '64kB'")
+	dumpAndRestore(t, dsn, "DROP TABLE documents")
+	client.Expect("SET ordex.query_memory_budget = '16MB'; SELECT length(body) FROM documents", "SET\n2000000")
+}
+
+func TestViewThatNamesItselfIsRestored(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	client.MustRun(`CREATE VIEW labels AS SELECT ''::text AS name; CREATE VIEW outer_labels AS TABLE labels`)
+	client.MustRun(`CREATE OR REPLACE VIEW labels AS SELECT 'labels'::regclass::text || ' ' || 'outer_labels'::regclass::text AS name`)
+	client.Expect("CREATE OR REPLACE VIEW labels AS SELECT 'outer_labels'::regclass::text AS name FROM outer_labels", "ERROR 42P17")
+	dumpAndRestore(t, dsn, "DROP VIEW labels CASCADE")
+	client.Expect("TABLE outer_labels", "labels outer_labels")
 }
 
 func TestDumpNamesViewThatCannotBeLoaded(t *testing.T) {

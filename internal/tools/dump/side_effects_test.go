@@ -53,9 +53,40 @@ func TestRowsThatPassedMutableChecksAreRestored(t *testing.T) {
 	client.MustRun(`CREATE TABLE offers (id int CHECK (id > 0), ends_at timestamptz CHECK (ends_at >= now())); INSERT INTO offers VALUES (1, now());
 		CREATE ROLE application; GRANT INSERT ON offers TO application`)
 	dumpAndRestore(t, dsn, "DROP TABLE orders, offers; ALTER DATABASE ordex RESET ALL")
-	client.Expect("SELECT count(*) FROM offers; SELECT bool_and(convalidated) FROM pg_constraint", "1\nt")
+	const validityQuery = "SELECT count(*) FROM offers; SELECT conname, convalidated FROM pg_constraint WHERE contype = 'c' ORDER BY 1"
+	const expected = "1\noffers_ends_at_check|f\noffers_id_check|t\norders_check|t"
+	client.Expect(validityQuery, expected)
+
+	postgresDSN := clustertest.StartPostgres(t, "timezone=UTC").DSN
+	runPsql(t, postgresDSN, writeDump(t, dsn))
+	sqltest.Connect(t, postgresDSN).Expect("SELECT count(*) FROM offers", "1")
 	client.MustRun("SET ordex.dump_mode = on")
 	client.Expect("COPY offers FROM STDIN\n0\t\\N\n", "\nERROR 23514")
+	client.Expect("COPY offers FROM STDIN\n2\t2000-01-01\n", "\nERROR 23514")
 	client.MustRun("SET ROLE application")
 	client.Expect("COPY offers FROM STDIN\n2\t2000-01-01\n", "\nERROR 23514")
+}
+
+func TestCheckThatFailsAfterDumpIsRestoredAsNotValid(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	client.MustRun(`CREATE TABLE offers (ends_at timestamptz CHECK (ends_at >= now())); INSERT INTO offers VALUES ('2999-01-01');
+		SET app.tenant = 'a'; CREATE TABLE notes (tenant text CHECK (tenant = current_setting('app.tenant'))); INSERT INTO notes VALUES ('a')`)
+	dump := strings.Replace(writeDump(t, dsn), "2999-01-01", "2000-01-01", 1)
+	client.MustRun("DROP TABLE offers, notes")
+	rowCount, err := Restore(t.Context(), dsn, strings.NewReader(dump), 2)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, rowCount)
+	client.Expect("SELECT conname, convalidated FROM pg_constraint WHERE contype = 'c' ORDER BY 1", "notes_tenant_check|f\noffers_ends_at_check|f")
+}
+
+func TestLoadLeavesNoModeInSession(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	runPsql(t, dsn, writeDump(t, dsn)+"CREATE TABLE modes (value text); INSERT INTO modes VALUES (current_setting('ordex.dump_mode'));")
+	client := sqltest.Connect(t, dsn)
+	client.Expect("TABLE modes", "off")
+	client.MustRun("SET ordex.dump_mode = on; CREATE ROLE reader; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO reader; CREATE TABLE later (id int)")
+	client.Expect("SELECT has_table_privilege('reader', 'later', 'SELECT')", "t")
 }

@@ -55,3 +55,17 @@ func (t *Table) PrepareCheck(name string) Check {
 	check.Expression = textUpdater.UpdateCheck(t, check.Expression)
 	return check
 }
+
+// SeparateChecks returns the definition of t without the named constraints, and those of them that FormatDefinition includes.
+func (t *Table) SeparateChecks(names []string) (definition string, checks []Check) {
+	remainder := *t
+	remainder.Checks = nil
+	for _, check := range t.Checks {
+		if slices.Contains(names, check.Name) && !check.IsNotValid && !check.mayHaveSideEffect() {
+			checks = append(checks, t.PrepareCheck(check.Name))
+		} else {
+			remainder.Checks = append(remainder.Checks, check)
+		}
+	}
+	return remainder.FormatDefinition(), checks
+}

@@ -64,6 +64,8 @@ type Dependency struct {
 	ColumnNames []string `json:"column_names,omitempty"`
 	// IsAutomatic drops the holder even without CASCADE.
 	IsAutomatic bool `json:"automatic,omitempty"`
+	// IsLiteral marks, until the definition is stored, an entry that a view names only in a cast to regclass.
+	IsLiteral bool `json:"-"`
 }
 
 // FindMissing returns the first of dependencies whose entry or column is not in c, or nil.

@@ -92,6 +92,29 @@ func (c *Catalog) ResolveRelation(schema, name string) (Entry, error) {
 	return nil, sqlerror.Newf(pgerrcode.UndefinedTable, `relation "%s" does not exist`, name)
 }
 
+// FindHiddenSchema returns schema, unless that is empty and a system relation hides a relation with the name on the search
+// path: then it returns the schema of that relation. It serves statements that a system relation can only fail, and in which
+// the dumps of d01c3c0 omit the schema.
+func (c *Catalog) FindHiddenSchema(schema, name string) string {
+	if schema != "" || !isSystemRelationName(name) {
+		return schema
+	}
+	for _, candidate := range c.SearchPath {
+		if candidate = cmp.Or(candidate, PublicSchemaName); c.ResolveName(KindTable, candidate, name) != "" {
+			return candidate
+		}
+	}
+	return ""
+}
+
+// QualifyHiddenName applies FindHiddenSchema to a name as SQL spells it.
+func (c *Catalog) QualifyHiddenName(text string) string {
+	if schema, name, err := SplitQualifiedName(text); err == nil && c.FindHiddenSchema(schema, name) != schema {
+		return FormatQualifiedName(c.FindHiddenSchema(schema, name), name)
+	}
+	return text
+}
+
 // SplitQualifiedName returns the parts of a name as SQL spells it. schema may be empty.
 func SplitQualifiedName(text string) (schema, name string, err error) {
 	const maxPartCount = 3

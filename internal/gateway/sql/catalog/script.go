@@ -13,8 +13,6 @@ import (
 const (
 	// DumpModeSetting names the setting of the sessions that write and load a dump. docs/settings.md lists its effects.
 	DumpModeSetting = "ordex.dump_mode"
-	// AllowReservedNamesSetting names the setting that permits names which PostgreSQL refuses, and earlier releases accepted.
-	AllowReservedNamesSetting = "ordex.allow_reserved_names"
 )
 
 // Phase orders the statements that recreate a catalog.

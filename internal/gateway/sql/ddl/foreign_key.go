@@ -42,7 +42,7 @@ func listColumnConstraints(node *pg.ColumnDef) (constraints []*pg.Constraint) {
 // addForeignKey adds a constraint to the current version of the named table.
 func (s *statement) addForeignKey(tableName string, constraint tableConstraint) error {
 	child, _ := s.schema.GetTable(tableName)
-	parent, err := s.findTable(constraint.Pktable, catalog.References)
+	parent, err := s.findTable(s.qualifyHiddenTable(constraint.Pktable), catalog.References)
 	if err != nil {
 		return err
 	}

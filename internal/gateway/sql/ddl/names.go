@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
@@ -189,8 +190,14 @@ func (t *Transaction) findIndex(name *pg.RangeVar) (*catalog.Table, *catalog.Ind
 
 // resolveTable returns the table that relation names, which the user must own.
 func (t *Transaction) resolveTable(relation *pg.RangeVar) (*catalog.Table, error) {
-	table, err := t.findTable(relation, catalog.KindTable.GetAllPrivileges())
+	table, err := t.findTable(t.qualifyHiddenTable(relation), catalog.KindTable.GetAllPrivileges())
 	return requireOwned(t, table, err)
+}
+
+func (t *Transaction) qualifyHiddenTable(relation *pg.RangeVar) *pg.RangeVar {
+	qualified := proto.CloneOf(relation)
+	qualified.Schemaname = t.schema.FindHiddenSchema(relation.Schemaname, relation.Relname)
+	return qualified
 }
 
 // findTable returns the table that relation names, on which the user must have one of privileges.

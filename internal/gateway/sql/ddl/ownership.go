@@ -19,12 +19,7 @@ func (s *statement) assignOwnership(kind catalog.Kind, properties *catalog.Prope
 		return s.checkSchemaCreation()
 	}
 	schema := s.schema.FindObject(catalog.KindSchema, properties.GetSchemaName())
-	defaultGrants := s.schema.GetObject(principal.ID).Role.DefaultGrants
-	if s.isSettingOn(catalog.DumpModeSetting) {
-		// A dump states all privileges of its objects.
-		defaultGrants = nil
-	}
-	for _, defaults := range defaultGrants {
+	for _, defaults := range s.schema.GetObject(principal.ID).Role.DefaultGrants {
 		for _, grant := range defaults.Grants {
 			if defaults.Kind == getPrivilegeKind(kind) && (defaults.SchemaID == 0 || defaults.SchemaID == schema.ID) {
 				properties.Grants = catalog.ChangeGrants(properties.Grants, grant, false)

@@ -69,7 +69,7 @@ func (s *statement) moveEntry(id uint32, schemaName, name string) error {
 	if !isObject {
 		return s.moveTable(entry.(*catalog.Table), destination.Schema, name)
 	}
-	if table := s.findOwningTable(object); table != nil && object.Schema != destination.Schema && table.Schema != destination.Schema {
+	if object.IsInTable && object.Schema != destination.Schema {
 		return sqlerror.NewUnsupported("moving the sequence of a column into another schema")
 	}
 	next := object.Clone()
@@ -79,14 +79,6 @@ func (s *statement) moveEntry(id uint32, schemaName, name string) error {
 	}
 	s.replaceObject(object, next)
 	return nil
-}
-
-// findOwningTable returns nil unless object is a sequence that a column owns.
-func (s *statement) findOwningTable(object *catalog.Object) (table *catalog.Table) {
-	if object.Kind == catalog.KindSequence {
-		table, _ = s.schema.FindOwningColumn(object)
-	}
-	return table
 }
 
 func (s *statement) moveTable(table *catalog.Table, schema, name string) error {
@@ -124,9 +116,6 @@ func (s *statement) renameColumn(table *catalog.Table, oldName, newName string) 
 	}
 	if _, isTaken := table.FindColumn(newName); isTaken {
 		return newDuplicateColumnError(table, newName)
-	}
-	if err := s.checkColumnName(newName); err != nil {
-		return err
 	}
 	next := table.Clone()
 	next.Columns[positions[0]].Name = newName

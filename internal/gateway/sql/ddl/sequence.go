@@ -240,11 +240,8 @@ func (s *statement) resolveSequenceOwner(owned *catalog.Object, names []string) 
 	if err != nil {
 		return nil, err
 	}
-	switch {
-	case s.isSettingOn(catalog.DumpModeSetting): // Earlier releases let a sequence and its table differ in both.
-	case table.GetOwnerID() != owned.GetOwnerID():
-		return nil, sqlerror.New(pgerrcode.ObjectNotInPrerequisiteState, "sequence must have same owner as table it is linked to")
-	case table.Schema != owned.Schema:
+	// SET SCHEMA can separate them later, and a dump must restore that.
+	if table.Schema != owned.Schema && !s.isSettingOn(catalog.DumpModeSetting) {
 		return nil, sqlerror.New(pgerrcode.ObjectNotInPrerequisiteState, "sequence must be in same schema as table it is linked to")
 	}
 	positions, err := findColumns(table, names[len(names)-1:])

@@ -69,7 +69,12 @@ func (s *statement) replaceView(name *pg.RangeVar, view *catalog.View, dependenc
 		}
 		view.Columns[position].Comment = column.Comment
 	}
-	if s.reachesEntry(&catalog.Object{Dependencies: dependencies}, previous.ID, map[uint32]bool{}) {
+	closesCycle := func(dependency catalog.Dependency) bool {
+		return s.reachesEntry(&catalog.Object{Dependencies: []catalog.Dependency{dependency}}, previous.ID, map[uint32]bool{})
+	}
+	// Without its dependency, a regclass literal is looked up at each use.
+	dependencies = slices.DeleteFunc(dependencies, func(dependency catalog.Dependency) bool { return dependency.IsLiteral && closesCycle(dependency) })
+	if slices.ContainsFunc(dependencies, closesCycle) {
 		return sqlerror.Newf(pgerrcode.InvalidObjectDefinition, `view "%s" would depend on itself`, previous.Name)
 	}
 	// In two steps, every dependency counts as new, since the view may now read other columns.

@@ -56,18 +56,6 @@ func Compile(table *catalog.Table) (*Table, error) {
 	return result, nil
 }
 
-// OmitMutableChecks returns a copy that skips the CHECK constraints whose result can depend on the session or the clock.
-func (t *Table) OmitMutableChecks() *Table {
-	result := *t
-	result.checks = slices.Clone(t.checks)
-	for i, condition := range t.checks {
-		if !expr.IsImmutable(condition) {
-			result.checks[i] = expr.NewBoolean(true)
-		}
-	}
-	return &result
-}
-
 // CheckRow returns the error of the first NOT NULL or CHECK constraint that row violates.
 func (t *Table) CheckRow(ctx *expr.Context, row []types.Datum) error {
 	for _, position := range t.notNullPositions {

@@ -79,6 +79,9 @@ func (b *binder) bindSequenceName(s *scope, node *pg.Node) (oid expr.Expr, isNam
 			node.Node = &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: &pg.Node{Node: node.Node}, TypeName: typeName}}
 		})
 	}
+	if b.stored == nil && literal != nil && b.catalog != nil && b.catalog.QualifyHiddenName(literal.Sval) != literal.Sval {
+		node = pg.MakeAConstStrNode(b.catalog.QualifyHiddenName(literal.Sval), noLocation)
+	}
 	if b.stored == nil || literal == nil {
 		oid, err = b.bindSystemCall(s, []*pg.Node{node}, func(objects *pgcatalog.Objects, arguments []expr.Expr) (expr.Expr, error) {
 			isNamed = pgcatalog.IsName(arguments[0])
@@ -88,7 +91,7 @@ func (b *binder) bindSequenceName(s *scope, node *pg.Node) (oid expr.Expr, isNam
 	}
 	name := literal.Sval
 	if b.stored.isBeingDefined {
-		entry, err := b.catalog.ResolveRelationText(name)
+		entry, err := b.catalog.ResolveRelationText(b.catalog.QualifyHiddenName(name))
 		if err == nil {
 			err = b.requireSchemaUsage(entry)
 		}

@@ -15,8 +15,13 @@ func (b *binder) followRelationLiteral(node *pg.Node) *pg.Node {
 	}
 	if b.stored.isBeingDefined {
 		if entry, _ := b.catalog.ResolveRelationText(literal.Sval); entry != nil {
-			b.stored.addDependency(entry)
-			b.stored.qualifyLater(func() { literal.Sval = catalog.FormatName(entry) })
+			b.stored.qualifyLater(func() {
+				literal.Sval = catalog.FormatName(entry)
+				count := len(b.stored.dependencies)
+				if b.stored.addDependency(entry); len(b.stored.dependencies) > count {
+					b.stored.dependencies[count].IsLiteral = true
+				}
+			})
 		}
 	} else if dependency := catalog.FindDependency(b.stored.dependencies, literal.Sval); dependency != nil {
 		return pg.MakeAConstStrNode(catalog.FormatName(b.catalog.GetEntry(dependency.ID)), noLocation)

@@ -108,7 +108,7 @@ func (p *portal) runCopyFrom(node *pg.CopyStmt) error {
 	if err != nil {
 		return err
 	}
-	table, err := schema.ResolveTable(node.Relation.Schemaname, node.Relation.Relname)
+	table, err := schema.ResolveTable(schema.FindHiddenSchema(node.Relation.Schemaname, node.Relation.Relname), node.Relation.Relname)
 	if err == nil {
 		err = p.authorize(schema, planner.Access{Entry: table, Privileges: catalog.Insert})
 	}
@@ -124,10 +124,6 @@ func (p *portal) runCopyFrom(node *pg.CopyStmt) error {
 		return err
 	}
 	config.KeepsByteOrderMark = p.isDumpCopy(node)
-	// The rows of a dump were checked at another time, and in other sessions. An owner could also drop the constraints.
-	if p.isInDumpMode() && p.transaction.GetPrincipal().CheckOwner(table) == nil {
-		target.table = target.table.OmitMutableChecks()
-	}
 	p.portals.startOthers(p)
 	p.transaction.BeginWrites(kv.Statement{IsPlainInsert: true})
 	if err := p.transaction.UseTable(p.getContext(), table, transaction.AddsRows); err != nil {

@@ -36,3 +36,28 @@ func checkDumpedRowSize(row []types.Datum) error {
 	}
 	return nil
 }
+
+// listMutableChecks returns the valid CHECK constraints that a stored row may fail in another session or at another time.
+// The first of each table comes with the table's definition without them.
+func (p *portal) listMutableChecks([]types.Datum) (rows [][]string, err error) {
+	schema, err := p.transaction.GetCatalog(p.getContext())
+	if err != nil {
+		return nil, err
+	}
+	for _, table := range schema.ListTables() {
+		compiled, err := mutation.Compile(table)
+		if err != nil {
+			return nil, err
+		}
+		names := compiled.ListMutableChecks()
+		if len(names) == 0 {
+			continue
+		}
+		definition, checks := table.SeparateChecks(names)
+		for _, check := range checks {
+			rows = append(rows, []string{schema.FormatVisibleName(table, table.Name), definition, catalog.QuoteName(check.Name), check.Expression})
+			definition = ""
+		}
+	}
+	return rows, nil
+}

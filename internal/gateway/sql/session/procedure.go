@@ -44,6 +44,10 @@ var procedures = map[string]procedure{
 		columnNames: []string{"name", "value"}, isReadOnly: true, isPublic: true,
 		run: (*portal).listDatabaseSettings,
 	},
+	"ordex_list_mutable_checks": {
+		columnNames: []string{"table_name", "table_definition", "name", "condition"}, isReadOnly: true, isPublic: true,
+		run: (*portal).listMutableChecks,
+	},
 	"ordex_list_jobs": {
 		columnNames: []string{"job_id", "kind", "description", "state", "finished_step_count", "step_count"}, isReadOnly: true,
 		run: (*portal).listJobs,

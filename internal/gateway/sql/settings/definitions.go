@@ -59,7 +59,6 @@ var definitions = []definition{
 	}},
 	{name: "max_identifier_length", defaultValue: "63"},
 	{name: "max_index_keys", defaultValue: "32"},
-	{name: catalog.AllowReservedNamesSetting, defaultValue: "off", apply: applyBoolean},
 	{name: catalog.DumpModeSetting, defaultValue: "off", apply: applyBoolean},
 	{name: catalog.KeepClockLiteralsSetting, defaultValue: "off", apply: applyBoolean},
 	{name: "ordex.max_batch_rows", defaultValue: "0", apply: func(target *Values, value string) (text string, err error) {

@@ -1,0 +1,85 @@
+package dump
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ordex.invalid/ordex.git/internal/tools/sqlclient"
+)
+
+// mutableCheck is a valid CHECK constraint that depends on the session or the clock, so that a row which once passed it may
+// fail it in the load. The dump adds it after the rows as NOT VALID, and validates it last. All fields are SQL.
+type mutableCheck struct {
+	TableName string
+	// TableDefinition lacks all such constraints. Only the first of a table has it.
+	TableDefinition string
+	Name, Condition string
+}
+
+// runInSavepoint undoes the settings and the failure of run.
+func runInSavepoint(ctx context.Context, connection *pgx.Conn, run func() error) error {
+	if _, err := connection.Exec(ctx, "SAVEPOINT attempt"); err != nil {
+		return err
+	}
+	runError := run()
+	if _, err := connection.Exec(ctx, "ROLLBACK TO attempt; RELEASE attempt"); runError == nil {
+		return err
+	}
+	return runError
+}
+
+func listMutableChecks(ctx context.Context, connection *pgx.Conn) (checks []mutableCheck, err error) {
+	err = runInSavepoint(ctx, connection, func() (err error) {
+		// The gateway holds the whole result, which can be as large as the catalog.
+		if _, err := connection.Exec(ctx, "SET LOCAL ordex.query_memory_budget = '256MB'"); err != nil {
+			return err
+		}
+		rows, _ := connection.Query(ctx, "CALL ordex_list_mutable_checks()") // CollectRows returns the error.
+		checks, err = pgx.CollectRows(rows, pgx.RowToStructByPos[mutableCheck])
+		return err
+	})
+	if sqlclient.GetSQLState(err) == pgerrcode.UndefinedFunction { // The gateway is of an earlier release.
+		return nil, nil
+	}
+	return checks, err
+}
+
+func (c mutableCheck) writeAddition(output io.Writer) error {
+	return writeStatement(output, fmt.Sprintf("ALTER TABLE %s ADD CONSTRAINT %s CHECK (%s) NOT VALID", c.TableName, c.Name, c.Condition))
+}
+
+// writeValidation writes nothing if the constraint already fails after setTimeZone, the statement that the load runs.
+func (c mutableCheck) writeValidation(ctx context.Context, connection *pgx.Conn, output io.Writer, setTimeZone string) error {
+	var isViolated bool
+	err := runInSavepoint(ctx, connection, func() error {
+		if _, err := connection.Exec(ctx, setTimeZone); err != nil {
+			return err
+		}
+		return connection.QueryRow(ctx, fmt.Sprintf("SELECT EXISTS (SELECT FROM %s WHERE NOT (%s))", c.TableName, c.Condition)).Scan(&isViolated)
+	})
+	if isViolated || isCheckFailure(err) {
+		slog.Warn("a row does not pass a CHECK at this time and in this session, so it will be restored as NOT VALID", "table", c.TableName, "constraint", c.Name)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return writeStatement(output, fmt.Sprintf("ALTER TABLE %s VALIDATE CONSTRAINT %s", c.TableName, c.Name))
+}
+
+// isCheckFailure reports whether err comes from the condition of a constraint, as opposed to the state of the server.
+func isCheckFailure(err error) bool {
+	code := sqlclient.GetSQLState(err)
+	return code == pgerrcode.CheckViolation || code == pgerrcode.InvalidSchemaName ||
+		pgerrcode.IsDataException(code) || pgerrcode.IsSyntaxErrororAccessRuleViolation(code)
+}
+
+func isValidation(node *pg.Node) bool {
+	commands := node.GetAlterTableStmt().GetCmds()
+	return len(commands) == 1 && commands[0].GetAlterTableCmd().GetSubtype() == pg.AlterTableType_AT_ValidateConstraint
+}
