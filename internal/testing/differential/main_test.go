@@ -21,6 +21,8 @@ var (
 	statementCountFlag  = flag.Int("statements", 200, "number of random statements per schema")
 	expressionCountFlag = flag.Int("expressions", 25, "number of instances of each expression template")
 
+	evaluationQueryCountFlag = flag.Int("evaluation-queries", 150, "number of queries per type with values that are equal but not identical")
+
 	shapeSchemaCountFlag  = flag.Uint64("shape-schemas", 2, "number of sets of large tables for nested queries")
 	shapeQueryCountFlag   = flag.Int("shape-queries", 400, "number of nested queries per set of large tables")
 	multiPassIntervalFlag = flag.Int("multi-pass-interval", 100, "number of nested queries of which one needs several passes, and takes seconds")
@@ -41,6 +43,7 @@ func TestAgainstPostgres(t *testing.T) {
 	}
 	for name, run := range map[string]func(*testing.T, servers){
 		"Scripts": runScripts, "Expressions": runExpressions, "RandomSchemas": runRandomSchemas, "Copy": runCopy, "Pages": runPages, "PlanShapes": runPlanShapes,
+		"Evaluation": runEvaluation,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
