@@ -44,7 +44,8 @@ func (s *statement) analyzeTable(table *catalog.Table) error {
 		return err
 	}
 	if s.isAlone {
-		return s.editUnlockedTable(table, tableEdit{keepsWriters: true, apply: func(_ *catalog.Catalog, current *catalog.Table) error {
+		defer s.host.ReleaseAwaitedLocks()
+		return s.editUnlockedTable(table, tableEdit{isFirstStep: true, keepsWriters: true, apply: func(_ *catalog.Catalog, current *catalog.Table) error {
 			current.Statistics = collected
 			return nil
 		}})

@@ -174,6 +174,8 @@ type tableEdit struct {
 	apply func(schema *catalog.Catalog, table *catalog.Table) error
 	// keepsWriters lets the transactions that wrote to the previous version commit.
 	keepsWriters bool
+	// isFirstStep refuses a table or column that was renamed since the statement resolved it. A retry resolves the names again.
+	isFirstStep bool
 	// waiter is nil for an edit that does not wait for the table's lock.
 	waiter LockWaiter
 }
@@ -190,7 +192,7 @@ func (m *Manager) buildEditChange(ctx context.Context, snapshot *kv.Snapshot, ta
 		return nil, err
 	}
 	current, found := schema.GetEntry(target.ID).(*catalog.Table)
-	if !found {
+	if !found || edit.isFirstStep && !keepsNames(target, current) {
 		return nil, newConcurrentChangeError(target)
 	}
 	next := current.Clone()
@@ -199,6 +201,12 @@ func (m *Manager) buildEditChange(ctx context.Context, snapshot *kv.Snapshot, ta
 	}
 	change, err := newTableChange(current, next, edit.keepsWriters)
 	return &metapb.CatalogChange{Tables: []*metapb.TableChange{change}}, err
+}
+
+// keepsNames reports whether next, a later version of previous, has its name and those of its columns.
+func keepsNames(previous, next *catalog.Table) bool {
+	sharedColumns := next.Columns[:min(len(previous.Columns), len(next.Columns))]
+	return previous.GetKey() == next.GetKey() && slices.EqualFunc(previous.Columns, sharedColumns, func(a, b catalog.Column) bool { return a.Name == b.Name })
 }
 
 // editTable commits edit on the current version of target.

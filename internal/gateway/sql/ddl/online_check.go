@@ -87,7 +87,7 @@ func newPendingCheckEdit(pending catalog.Check, change func(*catalog.Table, *cat
 
 func (s *statement) buildCheck(table *catalog.Table, build checkBuild) error {
 	var pending catalog.Check
-	err := s.editUnlockedTable(table, tableEdit{apply: func(_ *catalog.Catalog, current *catalog.Table) error {
+	err := s.editUnlockedTable(table, tableEdit{isFirstStep: true, apply: func(_ *catalog.Catalog, current *catalog.Table) error {
 		pending = catalog.Check{}
 		check, err := build.add(current)
 		if err == nil {

@@ -84,6 +84,7 @@ func (b *indexBuild) commitEdit(state metapb.JobState, apply func(*catalog.Catal
 		}
 		return apply(schema, current)
 	}}
+	edit.isFirstStep = state == job.StateLoading
 	return b.manager.commitJobChange(b.ctx, b.job, state, func(reader *kv.Reader, _ *catalog.Catalog) (*metapb.CatalogChange, error) {
 		return b.manager.buildEditChange(b.ctx, reader.Snapshot(), b.table, edit)
 	})

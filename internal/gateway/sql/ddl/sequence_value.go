@@ -15,6 +15,9 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/sequence"
 )
 
+// ErrOutdatedAssignment marks the 40001 of a setval whose value may be a table's maximum from before the inserts of a lock's holder.
+var ErrOutdatedAssignment = errors.New("setval waited for a lock after its query had read a table")
+
 // SequenceAssignment is a setval that the transaction has committed on its own, and that outlasts a rollback.
 type SequenceAssignment struct {
 	id       uint32
@@ -177,6 +180,9 @@ func (m *Manager) commitAssignment(ctx context.Context, waiter LockWaiter, targe
 			changes[0].Table.WriteFence = fence
 		}
 		_, err = waiter.WaitForTableLock(ctx, changes[0].TableId, fence)
+		if err == nil && waiter.HasWaitedAfterRead() {
+			err = errors.Join(newConcurrentChangeError(target), ErrOutdatedAssignment)
+		}
 		return &metapb.CatalogChange{Tables: changes}, err
 	})
 	return assignment, err

@@ -19,6 +19,8 @@ import (
 type LockWaiter interface {
 	// WaitForTableLock waits if fence, which may be nil, announces another transaction's lock.
 	WaitForTableLock(ctx context.Context, tableID uint32, fence *metapb.WriteFence) (hasWaited bool, err error)
+	// HasWaitedAfterRead reports whether the running query reads a table, and has waited for the lock of a table or a sequence.
+	HasWaitedAfterRead() bool
 }
 
 // ErrChangedDuringLockWait marks a 40001 that the previous holder of a table's lock has caused, so that a retry can succeed.

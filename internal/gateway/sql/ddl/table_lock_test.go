@@ -51,3 +51,63 @@ func TestSchemaChangeInTransactionMakesWritersWait(t *testing.T) {
 
 	expectAfterWait(c.Gateways[0].Kill, "INSERT 0 1")
 }
+
+// runAfterWait runs waiting, which must wait for the open migration, and commits that.
+func runAfterWait(migrator, other *sqltest.Client, migration, waiting string) (output string) {
+	migrator.MustRun("BEGIN; " + migration)
+	var running sync.WaitGroup
+	running.Go(func() { output = other.Run(waiting) })
+	migrator.WaitUntil("SELECT count(*) FROM pg_locks WHERE NOT granted", "1")
+	migrator.MustRun("COMMIT")
+	running.Wait()
+	return output
+}
+
+func TestWaitingConstraintResolvesNamesAgain(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	migrator, other := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
+	for _, migration := range []string{
+		"ALTER TABLE items RENAME TO old_items; CREATE TABLE items (code int)", "ALTER TABLE items RENAME code TO old_code; ALTER TABLE items ADD code int",
+	} {
+		for change, expected := range map[string]string{
+			"CREATE UNIQUE INDEX ON items (code)": "ERROR 23505", "ALTER TABLE items ADD CHECK (code > 1)": "ERROR 23514", "ALTER TABLE items ALTER code SET NOT NULL": "ERROR 23502",
+		} {
+			migrator.MustRun("DROP TABLE IF EXISTS items, old_items; CREATE TABLE items (code int)")
+			assert.NotContains(t, runAfterWait(migrator, other, migration, change), "ERROR")
+			other.Expect("INSERT INTO items (code) VALUES (1), (1), (NULL)", expected)
+		}
+	}
+}
+
+func TestWaitingSetvalReadsAgain(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	migrator, other := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
+	for _, migration := range []string{"ALTER TABLE items ADD note text", "TRUNCATE items RESTART IDENTITY"} {
+		for beginning, expected := range map[string]string{
+			"SELECT 1": "50", "BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO events VALUES (1)": "50", "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE events": "ERROR 40001",
+		} {
+			migrator.MustRun("DROP TABLE IF EXISTS items, events; CREATE TABLE events (id int); CREATE TABLE items (id serial); INSERT INTO items DEFAULT VALUES")
+			other.MustRun(beginning)
+			assert.Equal(t, expected, runAfterWait(migrator, other, migration+"; INSERT INTO items VALUES (50)", "SELECT setval('items_id_seq', (SELECT max(id) FROM items))"))
+			other.MustRun("COMMIT")
+		}
+	}
+}
+
+func TestAnalyzeReleasesEachAwaitedTable(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	first, second, maintenance := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
+	first.MustRun("CREATE TABLE items (id int); CREATE TABLE kinds (id int)")
+	first.MustRun("BEGIN; ALTER TABLE items ADD note text")
+	second.MustRun("BEGIN; ALTER TABLE kinds ADD note text")
+	var running sync.WaitGroup
+	running.Go(func() { maintenance.Expect("ANALYZE items, kinds", "ANALYZE") })
+	first.WaitUntil("SELECT count(*) FROM pg_locks WHERE NOT granted", "1")
+	first.MustRun("COMMIT")
+	first.WaitUntil("SELECT count(*) FROM pg_locks WHERE relation = 'kinds'::regclass AND NOT granted", "1")
+	second.MustRun("ALTER TABLE items ADD size int; COMMIT")
+	running.Wait()
+}

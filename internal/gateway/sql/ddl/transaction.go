@@ -42,6 +42,8 @@ type Host interface {
 	IsReadCommitted() bool
 	// LockTable takes the table's exclusive lock, calls setFence, and moves to a later snapshot if it may.
 	LockTable(ctx context.Context, tableID uint32, setFence func() error) error
+	// ReleaseAwaitedLocks ends the shared locks of WaitForTableLock before the statement does.
+	ReleaseAwaitedLocks()
 	// RenewSnapshot moves to a later snapshot if it may.
 	RenewSnapshot(ctx context.Context) error
 	// LockSequence takes the sequence's exclusive lock, and keeps the snapshot.

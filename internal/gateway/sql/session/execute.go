@@ -12,6 +12,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types/datetime"
 	"ordex.invalid/ordex.git/internal/gateway/exec"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
 )
@@ -105,7 +106,7 @@ func (p *portal) markStarted() {
 	p.context.StatementTime = max(p.context.TransactionTime, datetime.ConvertFromTime(p.backend.GetStartTime()))
 }
 
-// startWithRestarts repeats the statement, within its transaction, for as long as its writes ask for that.
+// startWithRestarts repeats the statement, within its transaction, for as long as its writes or a setval ask for that.
 // Each restart follows another transaction's progress, so their number needs no limit.
 func (p *portal) startWithRestarts(isLast bool) error {
 	initialSettings := p.settings.GetSavepoint()
@@ -125,7 +126,8 @@ func (p *portal) startWithRestarts(isLast bool) error {
 			err = p.transaction.CommitChanges(p.getContext())
 			p.isCommitted = err == nil
 		}
-		if !errors.Is(err, kv.ErrRestartStatement) {
+		isOutdatedRead := errors.Is(err, ddl.ErrOutdatedAssignment) && p.prepared.isQuery && p.kind == kindRead && !p.isInternal && p.transaction.MayChangeSnapshot()
+		if !isOutdatedRead && !errors.Is(err, kv.ErrRestartStatement) {
 			return err
 		}
 		p.releaseResult()
@@ -133,7 +135,11 @@ func (p *portal) startWithRestarts(isLast bool) error {
 		if !p.isInternal {
 			p.transaction.RestoreAdvisoryCounts()
 		}
-		if err := p.transaction.RestartStatement(p.getContext()); err != nil {
+		restart := p.transaction.RestartStatement
+		if isOutdatedRead {
+			restart = p.transaction.RenewSnapshot
+		}
+		if err := restart(p.getContext()); err != nil {
 			return err
 		}
 	}

@@ -36,7 +36,7 @@ func (t *Transaction) WaitForSequenceFence(ctx context.Context, id uint32, times
 	if t.awaitedSequenceFences == nil {
 		t.awaitedSequenceFences = map[uint32]uint64{}
 	}
-	t.awaitedSequenceFences[id] = timestamp
+	t.awaitedSequenceFences[id], t.statement.hasWaitedForLock = timestamp, true
 	return nil
 }
 

@@ -47,8 +47,17 @@ func (t *Transaction) WaitForTableLock(ctx context.Context, tableID uint32, fenc
 		return false, err
 	}
 	t.advisoryLocks.RemoveTransactionUse(key)
+	t.statement.hasWaitedForLock = true
 	return true, nil
 }
+
+// HasWaitedAfterRead implements ddl.LockWaiter.
+func (t *Transaction) HasWaitedAfterRead() bool {
+	return t.statement.readsTable && t.statement.hasWaitedForLock
+}
+
+// ReleaseAwaitedLocks implements ddl.Host.
+func (t *Transaction) ReleaseAwaitedLocks() { t.getAdvisoryLocks().ReleaseUnused() }
 
 // RenewSnapshot implements ddl.Host.
 func (t *Transaction) RenewSnapshot(ctx context.Context) error {

@@ -18,10 +18,9 @@ type copiedTable struct {
 // RecordReads precedes each attempt of a client's query, so that a schema change of the transaction cannot discard
 // a concurrent write that the query has missed.
 func (t *Transaction) RecordReads(statement *planner.Statement) {
-	if t.schemaChanges == nil && statement.Mutation == nil {
-		return
-	}
+	t.statement.readsTable, t.statement.hasWaitedForLock = false, false
 	t.visitReadTables(statement, func(tableID uint32) {
+		t.statement.readsTable = true
 		if t.schemaChanges != nil {
 			t.schemaChanges.RecordRead(tableID)
 		}
