@@ -25,3 +25,7 @@ complete. At its reserve it is removed and copied again, once two other replicas
 
 **What failed.** The first rule for the source switched to any older log that the newest one lacked. The model showed that this can choose the unapplied
 first entry of another dead epoch, so the candidate must have applied an entry of its own epoch.
+
+**The script no longer reaches divergence** on a cluster of this build alone: the return of the two stores re-forms the group, and their longer log wins. A variant first
+lets one copy finish, so that the new epoch commits, and kills the new stores. Both old stores then diverge, and the source loses its disk before either has a snapshot.
+Three of five runs reached that state, and kept all 16,000 rows; the other two stopped at the check that no snapshot had finished. A build that wipes at admission gave 58000 in its one run.

@@ -7,3 +7,5 @@
   A `Distinct` that gets several times the estimated rows can still get 53200.
 - Test: `TestWideRowsGiveSameResultUnderSmallBudget`.
 - Cost: one digest for each row with a long key (not timed).
+- Failed attempt: an Aggregate, which has passes, in place of every `Distinct` without a `LIMIT` or an order. A million underestimated rows then fit. But 53200 returned
+  for 30,000 rows of 3 KB with a volatile input, and for 5,000 under a budget of 3 MB, since neither allows passes.
