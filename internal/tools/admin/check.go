@@ -27,22 +27,15 @@ type CheckReport struct {
 	Problems []string
 }
 
-// selectTables returns the named table, or all tables if name is empty.
-func selectTables(view *feed.View, name string) ([]*metapb.Table, error) {
-	if name == "" {
-		return view.Catalog.ListTables(), nil
-	}
-	table, err := findTable(view, name)
-	return []*metapb.Table{table}, err
-}
-
 // Check verifies a table, or if tableName is empty all tables and all files of the stores. At one snapshot, and
 // beside other traffic, it compares the replicas of each range, and each index with the entries that the rows give.
 // The stores compute the digests, in at most one scan of each replica.
 func (c *Client) Check(ctx context.Context, tableName string, progress Progress) (CheckReport, error) {
 	view, err := c.getView(ctx)
-	if err == nil {
-		_, err = selectTables(view, tableName)
+	if err == nil && tableName != "" {
+		var table *metapb.Table
+		table, err = findTable(view, tableName)
+		tableName = table.GetName()
 	}
 	if err != nil || len(view.Topology.Groups) == 0 {
 		return CheckReport{}, err

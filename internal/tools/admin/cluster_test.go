@@ -78,6 +78,9 @@ func TestSplitScatterMergeAndDecommission(t *testing.T) {
 		require.EqualValues(t, 2*count, f.getStatus().RangeCount)
 	}
 	require.NoError(t, f.Split(ctx, "public.items", 16, nil))
+	report, err := f.Check(ctx, "public.items", nil)
+	require.NoError(t, err)
+	require.Equal(t, admin.CheckReport{KeyCount: 2 * rowCount}, report)
 	require.ErrorContains(t, f.Split(ctx, "missing", 2, nil), `table "missing" does not exist`)
 
 	require.NoError(t, f.Scatter(ctx, "items", nil))
