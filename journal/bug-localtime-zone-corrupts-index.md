@@ -7,4 +7,4 @@
 - **Test:** `TestIndexDoesNotStoreHostZone`, `TestZonesIgnoreHostAndLetterCase`.
 - **Cost:** A query must name that zone to use the index.
 - **Rejected:** Refusing the index would break dumps of d01c3c0, and UTC would change results.
-- **Remains:** An index that d01c3c0 stored, and one whose zone is the value `localtime` of a column, still need machines with one zone.
+- **Remains:** An index that d01c3c0 stored still needs machines with one zone. A new one [refuses the name in a column](bug-localtime-in-column-corrupts-index.md).

@@ -66,8 +66,10 @@ func (c *Computation) listExpressions() []expr.Expr {
 type Computer struct {
 	// Interrupter may be nil. It must be set before the first Apply.
 	Interrupter expr.Interrupter
-	context     *expr.Context
-	row         []types.Datum
+	// HasStoredEntry is that of expr.Context. It is for rows that a complete index already has.
+	HasStoredEntry bool
+	context        *expr.Context
+	row            []types.Datum
 }
 
 // Apply returns the row from which layout encodes the entry of a table row, or nil if that has no entry.
@@ -84,6 +86,7 @@ func (c *Computer) extendRow(computation *Computation, row []types.Datum) ([]typ
 		c.context = expr.NewIndexContext()
 		c.context.Interrupter = c.Interrupter
 	}
+	c.context.HasStoredEntry = c.HasStoredEntry
 	if computation.Predicate != nil {
 		if isIncluded, err := computation.Predicate.Eval(c.context, row); err != nil || !isIncluded.Bool() {
 			return nil, err

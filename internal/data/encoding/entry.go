@@ -29,12 +29,12 @@ type Entry struct {
 	Key, Value []byte
 	// IsUnique is as in IndexLayout.AppendKey.
 	IsUnique bool
-	computer Computer
+	Computer Computer
 }
 
 // Encode sets e to the entry of a table row, and checks its size. hasEntry is false if a partial index omits the row.
 func (e *Entry) Encode(layout *IndexLayout, indexName string, row []types.Datum) (hasEntry bool, err error) {
-	row, err = e.computer.Apply(layout, row)
+	row, err = e.Computer.Apply(layout, row)
 	if row == nil {
 		return false, err
 	}

@@ -120,13 +120,14 @@ func (r registry) addDateTimeFunctions() {
 	}
 	r.addStable("date_part", types.Float8, extractFromDateAsTimestamp, text, types.Date)
 	for index, t := range timestampTypes {
-		r.addStable("date_trunc", t, newTruncation(t), text, t)
+		r.addStable("date_trunc", t, newTruncation(t, false), text, t)
 		r.add("date_bin", t, findBinStart, types.Interval, t, t)
 		r.addStable("timezone", timestampTypes[1-index], newZoneConversion(t, timestampTypes[1-index]), text, t)
 		r.addStable("age", types.Interval, newAge(t), t, t)
 		r.addStable("age", types.Interval, newAge(t), t)
 	}
-	r.addStable("date_trunc", instant, newTruncation(instant), text, instant, text)
+	r.addStable("date_trunc", instant, newTruncation(instant, false), text, instant, text)
+	r.addLegacyVariant("date_trunc", newTruncation(instant, true))
 	r.add("date_trunc", types.Interval, nil, text, types.Interval)
 	r.add("to_timestamp", instant, convertFromEpoch, types.Float8)
 	r.add("to_timestamp", instant, nil, text, text)
@@ -220,7 +221,7 @@ func extractFromDateAsTimestamp(ctx *Context, values arguments) (types.Datum, er
 	return newExtraction(types.Timestamp, types.Float8)(ctx, arguments{values[0], types.NewInt(timestamp)})
 }
 
-func newTruncation(t types.Type) evaluator {
+func newTruncation(t types.Type, isLegacy bool) evaluator {
 	return func(ctx *Context, values arguments) (_ types.Datum, err error) {
 		unit, location := datetime.ParseUnit(values[0].Text()), getLocation(ctx, t)
 		if !values[2].IsNull() {
@@ -228,7 +229,10 @@ func newTruncation(t types.Type) evaluator {
 			if err != nil {
 				return types.Null, err
 			}
-			location = zone.GetLocation(values[1].Int(), false)
+			location = zone.GetWholeLocation()
+			if isLegacy {
+				location = zone.GetLocation(values[1].Int(), false)
+			}
 		}
 		if unit == datetime.UnitNone || unit > datetime.UnitMillennium && unit < datetime.UnitTimeZone {
 			return types.Null, sqlerror.Newf(pgerrcode.InvalidParameterValue, "unit %q not recognized for type %s", values[0].Text(), t)

@@ -166,7 +166,8 @@ func (r registry) addFloatFunctions() {
 	}, t)
 	r.add("ln", t, newLogarithm(computeLn), t)
 	r.add("log log10", t, newLogarithm(computeLog10), t)
-	r.add("^ power pow", t, computeFloatPower, t, t)
+	r.add("^ power pow", t, newFloatPower(raiseToPower), t, t)
+	r.addLegacyVariant("^ power pow", newFloatPower(math.Pow))
 	r.add("pi", t, func(*Context, arguments) (types.Datum, error) { return types.NewFloat(math.Pi), nil })
 	r.addVolatile("random", t, func(*Context, arguments) (types.Datum, error) { return types.NewFloat(rand.Float64()), nil })
 }
@@ -198,18 +199,19 @@ func newLogarithm(compute func(float64) float64) evaluator {
 	}
 }
 
-func computeFloatPower(_ *Context, values arguments) (types.Datum, error) {
-	base, exponent := values[0].Float(), values[1].Float()
-	switch {
-	case base == 0 && exponent < 0:
-		return types.Null, decimal.ErrZeroToNegativePower
-	case base < 0 && math.Floor(exponent) < exponent:
-		return types.Null, sqlerror.New(pgerrcode.InvalidArgumentForPowerFunction,
-			"a negative number raised to a non-integer power yields a complex result")
+func newFloatPower(compute func(base, exponent float64) float64) evaluator {
+	return func(_ *Context, values arguments) (types.Datum, error) {
+		base, exponent := values[0].Float(), values[1].Float()
+		switch {
+		case base == 0 && exponent < 0:
+			return types.Null, decimal.ErrZeroToNegativePower
+		case base < 0 && math.Floor(exponent) < exponent:
+			return types.Null, sqlerror.New(pgerrcode.InvalidArgumentForPowerFunction,
+				"a negative number raised to a non-integer power yields a complex result")
+		}
+		hasInfinity := math.IsInf(base, 0) || math.IsInf(exponent, 0)
+		return checkFloat(compute(base, exponent), hasInfinity, hasInfinity || base == 0)
 	}
-	hasInfinity := math.IsInf(base, 0) || math.IsInf(exponent, 0)
-	// The error of math.Pow grows with the exponent, but stored indexes have its results as keys.
-	return checkFloat(math.Pow(base, exponent), hasInfinity, hasInfinity || base == 0)
 }
 
 func (r registry) addNumericFunctions() {

@@ -44,9 +44,16 @@ func (r registry) addTextFunctions() {
 		return int64(character) * int64(min(size, 1))
 	}, text)
 
-	addTransform("lower", func(values arguments) string { return strings.ToLower(values[0].Text()) }, text)
-	addTransform("upper", func(values arguments) string { return strings.ToUpper(values[0].Text()) }, text)
-	addTransform("initcap", capitalizeWords, text)
+	addTransform("lower", func(values arguments) string { return strings.Map(convertToLower, values[0].Text()) }, text)
+	addTransform("upper", func(values arguments) string { return strings.Map(convertToUpper, values[0].Text()) }, text)
+	addTransform("initcap", func(values arguments) string {
+		return capitalizeWords(values[0].Text(), convertToUpper, convertToLower, isAlphanumeric)
+	}, text)
+	for name, convert := range map[string]func(string) string{"lower": strings.ToLower, "upper": strings.ToUpper, "initcap": capitalizeLegacyWords} {
+		r.addLegacyVariant(name, func(_ *Context, values arguments) (types.Datum, error) {
+			return types.NewText(convert(values[0].Text())), nil
+		})
+	}
 	addTransform("reverse", func(values arguments) string {
 		var reversed strings.Builder
 		reversed.Grow(len(values[0].Text()))
@@ -121,16 +128,22 @@ func findSubstring(values arguments) int64 {
 	return countCharacters(before) + 1
 }
 
-func capitalizeWords(values arguments) string {
+func capitalizeWords(text string, toUpper, toLower func(rune) rune, isWordCharacter func(rune) bool) string {
 	isInWord := false
 	return strings.Map(func(character rune) rune {
-		convert := unicode.ToUpper
+		convert := toUpper
 		if isInWord {
-			convert = unicode.ToLower
+			convert = toLower
 		}
-		isInWord = unicode.IsLetter(character) || character >= '0' && character <= '9'
+		isInWord = isWordCharacter(character)
 		return convert(character)
-	}, values[0].Text())
+	}, text)
+}
+
+func capitalizeLegacyWords(text string) string {
+	return capitalizeWords(text, unicode.ToUpper, unicode.ToLower, func(character rune) bool {
+		return unicode.IsLetter(character) || character >= '0' && character <= '9'
+	})
 }
 
 // findSplit returns the byte offset after count characters, or before the last -count characters.

@@ -43,6 +43,12 @@ type function struct {
 	acceptsNull bool
 	// ignoresSessionAbbreviations marks a copy from IgnoreSessionAbbreviations.
 	ignoresSessionAbbreviations bool
+	// refusesHostZone marks a copy from RefuseHostZone.
+	refusesHostZone bool
+	// rule is the member of LegacyRules that selects legacyVariant, in which isLegacy is set.
+	rule          LegacyRules
+	isLegacy      bool
+	legacyVariant *function
 	// evaluateList replaces evaluate if a call can have more values than arguments holds. If both
 	// are nil, PostgreSQL has the overload and Ordex refuses it.
 	evaluate     evaluator

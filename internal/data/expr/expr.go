@@ -43,6 +43,8 @@ type Context struct {
 	workCount   int
 	// isForIndex marks a context from NewIndexContext.
 	isForIndex bool
+	// HasStoredEntry lifts its limit on working memory, which earlier releases did not have.
+	HasStoredEntry bool
 	executionCache
 }
 
@@ -139,6 +141,10 @@ func AreEqualFunc(left, right Expr, areEqual func(left, right Expr) bool) bool {
 	case *Constant:
 		other, ok := right.(*Constant)
 		return ok && left.Value.IsIdentical(other.Value)
+	}
+	_, isLeftLegacy := GetRule(left)
+	if _, isRightLegacy := GetRule(right); isLeftLegacy != isRightLegacy {
+		return false
 	}
 	// With equal operands in both, the text of two nodes differs only if the nodes do.
 	operands := left.Operands()

@@ -49,6 +49,10 @@ func findRegexPrefix(pattern string) string {
 	if len(pattern) > maxPatternBytes {
 		return ""
 	}
+	pattern, err := rewriteLiteralForms(pattern)
+	if err != nil {
+		return ""
+	}
 	parsed, err := regexpsyntax.Parse(pattern, regexpsyntax.Perl)
 	if err != nil || parsed.Op != regexpsyntax.OpConcat || parsed.Sub[0].Op != regexpsyntax.OpBeginText ||
 		parsed.Sub[1].Op != regexpsyntax.OpLiteral || parsed.Sub[1].Flags&regexpsyntax.FoldCase != 0 {

@@ -1,6 +1,8 @@
 package expr
 
 import (
+	"context"
+
 	"github.com/jackc/pgerrcode"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
@@ -15,6 +17,13 @@ type Interrupter interface {
 	// CheckInterrupt may block. Its error becomes that of the evaluation, and every later call must repeat it.
 	CheckInterrupt() error
 }
+
+// NewInterrupter returns the Interrupter that ends an evaluation with the cause of ctx.
+func NewInterrupter(ctx context.Context) Interrupter { return contextInterrupter{ctx} }
+
+type contextInterrupter struct{ ctx context.Context }
+
+func (i contextInterrupter) CheckInterrupt() error { return context.Cause(i.ctx) }
 
 // planningInterrupter leaves a long evaluation to the execution, which can be canceled.
 type planningInterrupter struct{}

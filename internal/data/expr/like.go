@@ -17,6 +17,8 @@ type Like struct {
 	predicate
 	Operand, Pattern Expr
 	IgnoreCase       bool
+	// IsLegacy makes IgnoreCase follow LegacyRules.
+	IsLegacy bool
 }
 
 type likeOperator struct{ ignoreCase, isNegated bool }
@@ -39,16 +41,16 @@ func resolveLikeOperands(name string, operands ...Expr) ([]Expr, error) {
 	return castAll(operands, types.Text, Implicit)
 }
 
-func newLike(name string, operator likeOperator, operand, pattern Expr) (Expr, error) {
+func (l LegacyRules) newLike(name string, operator likeOperator, operand, pattern Expr) (Expr, error) {
 	operands, err := resolveLikeOperands(name, operand, pattern)
 	if err != nil {
 		return nil, err
 	}
-	like := &Like{Operand: StripRelabel(operands[0]), Pattern: operands[1], IgnoreCase: operator.ignoreCase}
+	like := &Like{Operand: StripRelabel(operands[0]), Pattern: operands[1], IgnoreCase: operator.ignoreCase, IsLegacy: l&legacyLike != 0}
 	return negateIf(operator.isNegated, like, nil)
 }
 
-func newQuantifiedLike(name string, operator likeOperator, isAll bool, operand, patterns Expr) (Expr, error) {
+func (l LegacyRules) newQuantifiedLike(name string, operator likeOperator, isAll bool, operand, patterns Expr) (Expr, error) {
 	operands, err := resolveLikeOperands(name, operand, NewConstant(types.Null, patterns.Type().Element()))
 	if err != nil {
 		return nil, err
@@ -72,7 +74,7 @@ func newQuantifiedLike(name string, operator likeOperator, isAll bool, operand, 
 				if err := ctx.countWork(len(values[0].Bytes())); err != nil {
 					return types.Null, err
 				}
-				isMatch, err := ctx.matchLike(values[0].Text(), pattern.Text(), operator.ignoreCase)
+				isMatch, err := ctx.matchLike(values[0].Text(), pattern.Text(), operator.ignoreCase, l&legacyLike != 0)
 				if err != nil {
 					return types.Null, err
 				}
@@ -82,6 +84,7 @@ func newQuantifiedLike(name string, operator likeOperator, isAll bool, operand, 
 			}
 			return state.result, nil
 		}}
+	test.rule, test.isLegacy = rulesByName[name], l&rulesByName[name] != 0
 	return test.newCall(operands[0], patterns), nil
 }
 
@@ -90,7 +93,7 @@ func (l *Like) Eval(ctx *Context, row []types.Datum) (types.Datum, error) {
 	if isNull {
 		return types.Null, err
 	}
-	isMatch, err := ctx.matchLike(text.Text(), pattern.Text(), l.IgnoreCase)
+	isMatch, err := ctx.matchLike(text.Text(), pattern.Text(), l.IgnoreCase, l.IsLegacy)
 	if err != nil {
 		return types.Null, err
 	}
@@ -105,7 +108,7 @@ func (l *Like) String() string {
 }
 func (l *Like) Operands() []Expr { return []Expr{l.Operand, l.Pattern} }
 func (l *Like) WithOperands(operands []Expr) Expr {
-	return &Like{Operand: operands[0], Pattern: operands[1], IgnoreCase: l.IgnoreCase}
+	return &Like{Operand: operands[0], Pattern: operands[1], IgnoreCase: l.IgnoreCase, IsLegacy: l.IsLegacy}
 }
 
 var errTrailingEscape = sqlerror.New(pgerrcode.InvalidEscapeSequence, "LIKE pattern must not end with escape character")

@@ -14,13 +14,17 @@ import (
 const maxFoldedScratchBytes = 64 << 10
 
 // matchLike folds the case of both operands if ignoreCase is set, as PostgreSQL does.
-func (c *Context) matchLike(text, pattern string, ignoreCase bool) (bool, error) {
+func (c *Context) matchLike(text, pattern string, ignoreCase, isLegacy bool) (bool, error) {
 	if !ignoreCase {
 		return c.matchPattern(text, pattern)
 	}
-	folded := appendLowerCase(c.folded[:0], pattern)
+	convert := convertToLower
+	if isLegacy {
+		convert = unicode.ToLower
+	}
+	folded := appendLowerCase(c.folded[:0], pattern, convert)
 	patternLength := len(folded)
-	folded = appendLowerCase(folded, text)
+	folded = appendLowerCase(folded, text, convert)
 	if c.isCaching && cap(folded) <= maxFoldedScratchBytes {
 		c.folded = folded
 	}
@@ -29,7 +33,7 @@ func (c *Context) matchLike(text, pattern string, ignoreCase bool) (bool, error)
 }
 
 // appendLowerCase converts eight ASCII characters at a time.
-func appendLowerCase(result []byte, text string) []byte {
+func appendLowerCase(result []byte, text string, convert func(rune) rune) []byte {
 	const ones, highBits = 0x0101010101010101, 0x8080808080808080
 	result = slices.Grow(result, len(text))
 	for remaining := types.NewText(text).Bytes(); len(remaining) > 0; {
@@ -42,7 +46,7 @@ func appendLowerCase(result []byte, text string) []byte {
 			}
 		}
 		character, size := utf8.DecodeRune(remaining)
-		result = utf8.AppendRune(result, unicode.ToLower(character))
+		result = utf8.AppendRune(result, convert(character))
 		remaining = remaining[size:]
 	}
 	return result

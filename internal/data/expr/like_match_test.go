@@ -38,7 +38,7 @@ func TestLikeAgreesWithRegularExpression(t *testing.T) {
 		}
 		for flags, ignoreCase := range map[string]bool{"": false, "(?i)": true} {
 			expected := regexp.MustCompile(flags + "^" + expression + "$").MatchString(text)
-			isMatch, err := ctx.matchLike(text, pattern, ignoreCase)
+			isMatch, err := ctx.matchLike(text, pattern, ignoreCase, false)
 			require.NoError(t, err)
 			require.Equal(t, expected, isMatch, "%q LIKE %s%q", text, flags, pattern)
 			matchCount += int(types.NewBool(expected).Int())
@@ -50,7 +50,7 @@ func TestLikeAgreesWithRegularExpression(t *testing.T) {
 func TestLowerCaseOfEveryASCIICharacter(t *testing.T) {
 	for character := range rune(utf8.RuneSelf) {
 		text := strings.Repeat(string(character), 9)
-		require.Equal(t, strings.ToLower(text), string(appendLowerCase(nil, text)))
+		require.Equal(t, strings.ToLower(text), string(appendLowerCase(nil, text, convertToLower)))
 	}
 }
 
@@ -59,6 +59,6 @@ func BenchmarkILike(b *testing.B) {
 	ctx.StartCaching()
 	b.SetBytes(int64(len(text)))
 	for b.Loop() {
-		_, _ = ctx.matchLike(text, "%refund%", true)
+		_, _ = ctx.matchLike(text, "%refund%", true, false)
 	}
 }

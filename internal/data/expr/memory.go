@@ -79,6 +79,9 @@ func (c *Context) TakeRetainedBytes() (byteCount int) {
 // reserveWorkspace is Reserve for memory that does not count against the limit of NewIndexContext, under which stored
 // entries were computed.
 func (c *Context) reserveWorkspace(byteCount int) error {
+	if c.HasStoredEntry {
+		return nil
+	}
 	if c.isForIndex {
 		return checkSize(int64(byteCount), maxHeldBytes)
 	}

@@ -14,6 +14,9 @@ import (
 // than its operands, and none reads more of the Context than its time zone. The first stands for any cast.
 var portableFunctions = strings.Fields(`:: + - * / % abs round floor ceil date_trunc date_part extract lower upper length starts_with ~ ~* !~ !~*`)
 
+// revisedIDOffset is added to the ID of a function that does not follow its LegacyRules.
+const revisedIDOffset = 128
+
 // GetPortableID returns the number from which NewPortableCall rebuilds c in another process, if it can.
 func (c *Call) GetPortableID() (id int, readsTimeZone, ok bool) {
 	f := c.function
@@ -27,11 +30,18 @@ func (c *Call) GetPortableID() (id int, readsTimeZone, ok bool) {
 		return 0, f.volatility == stable, isPlain && f.name == f.result.Base().String()
 	}
 	id = slices.Index(portableFunctions, f.name)
+	if id > 0 && f.legacyVariant != nil {
+		id += revisedIDOffset
+	}
 	return id, f.volatility == stable, id > 0 && len(c.Arguments) <= 2
 }
 
 // NewPortableCall returns the call with id from GetPortableID. result is the target of a cast.
 func NewPortableCall(id int, result types.Type, operands []Expr) (Expr, error) {
+	rules := AllLegacyRules
+	if id >= revisedIDOffset {
+		id, rules = id-revisedIDOffset, NoLegacyRules
+	}
 	switch {
 	case uint(id) >= uint(len(portableFunctions)) || len(operands) == 0:
 		return nil, sqlerror.Newf(pgerrcode.InternalError, "no portable function has ID %d and %d operands", id, len(operands))
@@ -43,5 +53,5 @@ func NewPortableCall(id int, result types.Type, operands []Expr) (Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	return overload.newSupportedCall(operands)
+	return rules.selectVariant(overload).newSupportedCall(operands)
 }

@@ -68,6 +68,11 @@ var unsupportedFunctions = strings.Fields(`to_date to_number format generate_ser
 // timezone, btrim, position, like_escape), and current_date, current_timestamp, localtimestamp,
 // current_user, session_user, current_catalog and current_schema.
 func NewFunction(name string, arguments []Expr) (Expr, error) {
+	return NoLegacyRules.NewFunction(name, arguments)
+}
+
+// NewFunction is the package's NewFunction under the rules l.
+func (l LegacyRules) NewFunction(name string, arguments []Expr) (Expr, error) {
 	if call, err := newPolymorphicCall(name, arguments); call != nil || err != nil {
 		return call, err
 	}
@@ -84,7 +89,7 @@ func NewFunction(name string, arguments []Expr) (Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	return overload.newSupportedCall(arguments)
+	return l.selectVariant(overload).newSupportedCall(arguments)
 }
 
 func (f *function) newSupportedCall(operands []Expr) (Expr, error) {
@@ -110,6 +115,11 @@ func resolveFunction(name string, overloads []*function, operands []Expr) (*func
 // NewOperator resolves an operator by name: comparisons, arithmetic, ||, and ~~, ~~*, !~~ and !~~*
 // for LIKE. left is nil for a prefix operator.
 func NewOperator(name string, left, right Expr) (Expr, error) {
+	return NoLegacyRules.NewOperator(name, left, right)
+}
+
+// NewOperator is the package's NewOperator under the rules l.
+func (l LegacyRules) NewOperator(name string, left, right Expr) (Expr, error) {
 	operands := []Expr{right}
 	if left != nil {
 		operands = []Expr{left, right}
@@ -117,7 +127,7 @@ func NewOperator(name string, left, right Expr) (Expr, error) {
 			return NewComparison(operator, left, right)
 		}
 		if operator, ok := likeOperators[name]; ok {
-			return newLike(name, operator, left, right)
+			return l.newLike(name, operator, left, right)
 		}
 		if slices.Contains(regexOperators, name) {
 			operands[0] = keepPadding(left)
@@ -143,7 +153,7 @@ func NewOperator(name string, left, right Expr) (Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	return candidates[0].newSupportedCall(operands)
+	return l.selectVariant(candidates[0]).newSupportedCall(operands)
 }
 
 func (f *function) convertOperands(operands []Expr) ([]Expr, error) {

@@ -20,6 +20,8 @@ type Stored struct {
 	Name string `json:"name,omitempty"`
 	// Flag is IsNegated, IgnoreCase or IsAll, or says that a Case has an Operand.
 	Flag bool `json:"flag,omitempty"`
+	// IsRevised marks a node that does not follow its LegacyRules, or a call from RefuseHostZone.
+	IsRevised bool `json:"revised,omitempty"`
 	// Position is that of a column, whose type the table gives.
 	Position int `json:"position,omitempty"`
 	// Type is that of a constant, a cast or an array. Value is the packed constant.
@@ -92,6 +94,10 @@ func Encode(node Expr) (stored Stored) {
 		stored = Stored{Kind: "quantified", Name: node.Operator.String(), Flag: node.IsAll}
 	case *Call:
 		stored = node.function.encode()
+		stored.IsRevised = node.function.refusesHostZone
+	}
+	if rule, isLegacy := GetRule(node); rule != 0 {
+		stored.IsRevised = !isLegacy
 	}
 	for _, operand := range node.Operands() {
 		stored.Operands = append(stored.Operands, Encode(operand))
@@ -145,9 +151,20 @@ func (s Stored) Build(columnTypes []types.Type) (_ Expr, err error) {
 	case s.Kind == "cast" && len(operands) == 1:
 		return NewCast(operands[0], dataType, Explicit)
 	case s.Kind == "function":
-		return buildStoredFunction(s.Name, operands)
+		call, err := s.getRules().buildStoredFunction(s.Name, operands)
+		if s.IsRevised {
+			call = refuseHostZoneInCall(call)
+		}
+		return call, err
 	}
 	return s.buildOperation(operands)
+}
+
+func (s Stored) getRules() LegacyRules {
+	if s.IsRevised {
+		return NoLegacyRules
+	}
+	return AllLegacyRules
 }
 
 func (s Stored) buildOperation(operands []Expr) (Expr, error) {
@@ -161,7 +178,7 @@ func (s Stored) buildOperation(operands []Expr) (Expr, error) {
 	case s.Kind == "null test" && count == 1:
 		return NewNullTest(operands[0], s.Flag)
 	case s.Kind == "like" && count == 2:
-		return &Like{Operand: operands[0], Pattern: operands[1], IgnoreCase: s.Flag}, nil
+		return &Like{Operand: operands[0], Pattern: operands[1], IgnoreCase: s.Flag, IsLegacy: !s.IsRevised}, nil
 	case s.Kind == "case" && count > 2:
 		var operand Expr
 		if s.Flag {
@@ -180,12 +197,13 @@ func (s Stored) buildOperation(operands []Expr) (Expr, error) {
 	case s.Kind == "operator" && count == 2 && s.Name == distinctTestName:
 		return NewDistinctTest(operands[0], operands[1], false)
 	case s.Kind == "operator" && count == 2:
-		return buildCollatedCall(s.Name, operands, func() (Expr, error) { return NewOperator(s.Name, operands[0], operands[1]) })
+		rules := s.getRules()
+		return rules.buildCollatedCall(s.Name, operands, func() (Expr, error) { return rules.NewOperator(s.Name, operands[0], operands[1]) })
 	}
 	return nil, fmt.Errorf("stored expression has an invalid node %q with %d operands", s.Kind, len(operands))
 }
 
-func buildStoredFunction(name string, operands []Expr) (Expr, error) {
+func (l LegacyRules) buildStoredFunction(name string, operands []Expr) (Expr, error) {
 	switch {
 	case unaryConversions[name] != nil && len(operands) == 1:
 		return unaryConversions[name].newCall(operands...), nil
@@ -194,14 +212,14 @@ func buildStoredFunction(name string, operands []Expr) (Expr, error) {
 	case name == sliceName && len(operands) == 3:
 		return NewSlice(operands[0], operands[1], operands[2])
 	}
-	return buildCollatedCall(name, operands, func() (Expr, error) { return NewFunction(strings.ToLower(name), operands) })
+	return l.buildCollatedCall(name, operands, func() (Expr, error) { return l.NewFunction(strings.ToLower(name), operands) })
 }
 
 // buildCollatedCall calls buildDefault unless an operand has the mark of NewASCIICall.
-func buildCollatedCall(name string, operands []Expr, buildDefault func() (Expr, error)) (Expr, error) {
+func (l LegacyRules) buildCollatedCall(name string, operands []Expr, buildDefault func() (Expr, error)) (Expr, error) {
 	for _, operand := range operands {
 		if call, isCall := operand.(*Call); isCall && call.function == collateC && asciiOverloads[name] != nil {
-			return asciiOverloads[name][0].newCall(operands...), nil
+			return l.selectVariant(asciiOverloads[name][0]).newCall(operands...), nil
 		}
 	}
 	return buildDefault()

@@ -1,6 +1,9 @@
 package expr
 
 import (
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/data/types/datetime"
 )
@@ -61,4 +64,38 @@ func NewSameZoneTest(left, right Expr) Expr {
 		evaluate: func(ctx *Context, values arguments) (types.Datum, error) {
 			return types.NewBool(!datetime.RedefinesZoneName(ctx.Location, values[0].Text())), nil
 		}}).newCall(name)
+}
+
+// RefuseHostZone returns a copy of root that fails if it computes the zone name localtime, with which each machine
+// would compute its own index keys.
+func RefuseHostZone(root Expr) Expr {
+	var operands []Expr
+	for _, operand := range root.Operands() {
+		operands = append(operands, RefuseHostZone(operand))
+	}
+	if operands == nil {
+		return root
+	}
+	return refuseHostZoneInCall(root.WithOperands(operands))
+}
+
+func refuseHostZoneInCall(node Expr) Expr {
+	call, isCall := node.(*Call)
+	if !isCall || call.getZoneName() == nil {
+		return node
+	}
+	nameIndex := 0
+	if call.function.name == "date_trunc" {
+		nameIndex = 2
+	}
+	result := &Call{Arguments: call.Arguments, function: new(*call.function)}
+	result.function.refusesHostZone = true
+	result.function.evaluate = func(ctx *Context, values arguments) (types.Datum, error) {
+		if datetime.IsHostZone(values[nameIndex].Text()) {
+			return types.Null, sqlerror.New(pgerrcode.InvalidParameterValue, `an index cannot use time zone "localtime", which can differ between machines`).
+				WithHint("Name the time zone.")
+		}
+		return call.function.evaluate(ctx, values)
+	}
+	return result
 }

@@ -31,6 +31,8 @@ const (
 	// maxDepth bounds the nesting of an expression, and so the store's recursion.
 	maxDepth        = 64
 	portableIDCount = 256
+	// revisedIgnoreCase is the argument of opcodeLike for an ILIKE that does not follow expr.LegacyRules.
+	revisedIgnoreCase = 2
 )
 
 // CanPush reports whether the store can evaluate the condition on entries whose columns are
@@ -159,6 +161,9 @@ func describeNode(node expr.Expr) (opcode, argument int, ok bool) {
 	case *expr.NullTest:
 		return opcodeNullTest, int(types.NewBool(node.IsNegated).Int()), true
 	case *expr.Like:
+		if node.IgnoreCase && !node.IsLegacy {
+			return opcodeLike, revisedIgnoreCase, true
+		}
 		return opcodeLike, int(types.NewBool(node.IgnoreCase).Int()), true
 	case *expr.Case:
 		return opcodeCase, 0, node.Operand == nil

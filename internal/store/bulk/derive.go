@@ -9,6 +9,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/job"
 	"ordex.invalid/ordex.git/internal/base/sampling"
 	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/sortedrun"
 	"ordex.invalid/ordex.git/internal/data/types"
 )
@@ -61,9 +62,10 @@ type deriver struct {
 	indexName string
 }
 
-func newDeriver(derivation *bulkpb.Derivation) (*deriver, error) {
+func newDeriver(ctx context.Context, derivation *bulkpb.Derivation) (*deriver, error) {
 	rows, err := newRowDecoder(derivation.GetPrimary(), derivation.GetIndex())
-	return &deriver{rows: rows, indexName: derivation.GetIndexName()}, err
+	entry := encoding.Entry{Computer: encoding.Computer{Interrupter: expr.NewInterrupter(ctx)}}
+	return &deriver{Entry: entry, rows: rows, indexName: derivation.GetIndexName()}, err
 }
 
 func (d *deriver) derive(key, value []byte) (hasEntry bool, err error) {
@@ -103,7 +105,7 @@ func (s *Service) scanSource(ctx context.Context, source *bulkpb.Source, visit f
 }
 
 func (s *Service) sampleEntries(ctx context.Context, request *bulkpb.SampleRequest) (*bulkpb.SampleReply, error) {
-	derived, err := newDeriver(request.Derivation)
+	derived, err := newDeriver(ctx, request.Derivation)
 	if err != nil {
 		return nil, err
 	}
@@ -144,7 +146,7 @@ func (s *Service) sampleEntries(ctx context.Context, request *bulkpb.SampleReque
 }
 
 func (s *Service) deriveEntries(ctx context.Context, request *bulkpb.DeriveRequest) (*bulkpb.Part, error) {
-	derived, err := newDeriver(request.Derivation)
+	derived, err := newDeriver(ctx, request.Derivation)
 	if err != nil {
 		return nil, err
 	}

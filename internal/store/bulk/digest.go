@@ -9,6 +9,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
 	"ordex.invalid/ordex.git/internal/base/varint"
 	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/expr"
 )
 
 // digestEntries digests what a query would read, so it does not depend on where a replica keeps it (I19).
@@ -21,7 +22,7 @@ func (s *Service) digestEntries(ctx context.Context, request *bulkpb.DigestReque
 	for range rows.layouts {
 		reply.Derived = append(reply.Derived, &bulkpb.Digest{})
 	}
-	var derived encoding.Entry
+	derived := encoding.Entry{Computer: encoding.Computer{Interrupter: expr.NewInterrupter(ctx), HasStoredEntry: true}}
 	var erased []byte
 	addEntry := func(key, value []byte) error {
 		if len(request.DroppedPositions) > 0 {

@@ -62,7 +62,7 @@ func findWrongEntries(ctx context.Context, reader *kv.Reader, table *catalog.Tab
 			if err := decoder.Decode(rowKey, rowValue, row, new([]byte)); err != nil {
 				return err
 			}
-			var entry encoding.Entry
+			entry := encoding.Entry{Computer: encoding.Computer{HasStoredEntry: true}}
 			hasEntry, err := entry.Encode(index.Layout, index.Name, row)
 			if hasEntry {
 				expected = append(expected, expectedEntry{entry.Key, entry.Value})

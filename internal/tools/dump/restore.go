@@ -69,7 +69,8 @@ func Restore(ctx context.Context, dsn string, source io.Reader, connectionCount 
 			return 0, err
 		}
 		defer connection.Close(ctx)
-		if err := connection.Exec(ctx, setSearchPath+"; "+setDumpMode).Close(); err != nil {
+		// A dump that has revised definitions says so.
+		if err := connection.Exec(ctx, setSearchPath+"; "+setDumpMode+"; "+catalog.FormatLegacyDefinitions(catalog.AllDefinitions)).Close(); err != nil {
 			return 0, err
 		}
 		if err := cmp.Or(keepClockLiterals(ctx, connection), raiseMemoryBudget(ctx, connection)); err != nil {
@@ -178,7 +179,7 @@ func (r *restorer) runStatement(ctx context.Context, statement string) error {
 		}
 	case node.GetAlterDatabaseSetStmt() != nil || strings.HasPrefix(statement, catalog.DatabaseGrantPrefix):
 		r.databaseStatements = append(r.databaseStatements, statement)
-	case node.GetVariableSetStmt() != nil:
+	case node.GetVariableSetStmt() != nil || strings.HasPrefix(statement, catalog.LegacyDefinitionsPrefix):
 		return r.executeOnAllConnections(ctx, statement)
 	case changed.kind != "":
 		r.propertyStatements = append(r.propertyStatements, statement)

@@ -80,6 +80,14 @@ func (z Zone) GetLocation(timestamp int64, isLocal bool) *time.Location {
 	return z[0].location
 }
 
+// GetWholeLocation returns the zone that an abbreviation with several meanings belongs to, and otherwise the only meaning.
+func (z Zone) GetWholeLocation() *time.Location {
+	if len(z) > 1 {
+		return z[0].source
+	}
+	return z[0].location
+}
+
 // findAbbreviation returns nil for an unknown name. As in PostgreSQL 18, the abbreviations of
 // sessionLocation take precedence, so CST is China Standard Time in Asia/Shanghai.
 func findAbbreviation(name string, sessionLocation *time.Location) Zone {

@@ -25,7 +25,9 @@ const (
 	objectReferenceFormatVersion = 5
 	// computedIndexFormatVersion does the same for partial and expression indexes.
 	computedIndexFormatVersion = 6
-	latestFormatVersion        = computedIndexFormatVersion
+	// revisedFormatVersion does the same for revised definitions.
+	revisedFormatVersion = 7
+	latestFormatVersion  = revisedFormatVersion
 )
 
 // EncodeDescriptor returns the stored form of t. Meta keeps the table's ID and version beside it.
@@ -52,6 +54,9 @@ func (t *Table) EncodeDescriptor() ([]byte, error) {
 	}
 	if slices.ContainsFunc(t.Indexes, func(index *Index) bool { return !index.IsPlain() }) {
 		version = computedIndexFormatVersion
+	}
+	if HasRevisedDefinition(t) {
+		version = revisedFormatVersion
 	}
 	return verifyDescriptor(t, append([]byte{version}, body...))
 }

@@ -16,6 +16,8 @@ type IndexExpression struct {
 	// Text is SQL, for catalogs and dumps. Tree is what writers and stores evaluate.
 	Text string      `json:"text"`
 	Tree expr.Stored `json:"tree"`
+	// IsRevised is not set in a legacy definition.
+	IsRevised bool `json:"revised,omitempty"`
 }
 
 // IsPlain reports whether the index has an entry for every row, and only columns in its key.

@@ -43,6 +43,7 @@ func (s *script) add(phase Phase, format string, arguments ...any) {
 // indexes and constraints, and the values of sequences. They never name the built-in administrator.
 func (c *Catalog) ListScriptStatements(includesPasswords bool) ([]ScriptStatement, error) {
 	s := &script{Catalog: c}
+	s.addLegacyDefinitions()
 	s.addRoles(includesPasswords)
 	for _, schema := range c.ListObjects(KindSchema) {
 		if schema.Name != PublicSchemaName {

@@ -57,6 +57,7 @@ type Column struct {
 	// Default is the SQL text of the DEFAULT expression, or empty.
 	Default             string       `json:"default,omitempty"`
 	DefaultDependencies []Dependency `json:"default_dependencies,omitempty"`
+	IsDefaultRevised    bool         `json:"default_revised,omitempty"`
 	// Missing is the value in rows that were written before ALTER TABLE added the column.
 	Missing  types.Datum `json:"-"`
 	Identity Identity    `json:"identity,omitempty"`
@@ -84,6 +85,8 @@ type Check struct {
 	// Expression is SQL text over the columns of the table.
 	Expression   string       `json:"expression"`
 	Dependencies []Dependency `json:"dependencies,omitempty"`
+	// IsRevised is not set in a legacy definition.
+	IsRevised bool `json:"revised,omitempty"`
 	// IsNotValid reports that the rows which predate the constraint were not checked.
 	IsNotValid bool   `json:"not_valid,omitempty"`
 	Comment    string `json:"comment,omitempty"`

@@ -18,6 +18,8 @@ type View struct {
 	Query      string   `json:"query"`
 	SearchPath []string `json:"search_path,omitempty"`
 	Columns    []Column `json:"columns"`
+	// IsRevised is not set in a legacy definition.
+	IsRevised bool `json:"revised,omitempty"`
 }
 
 // GetColumns returns the columns of a table or a view.

@@ -112,7 +112,6 @@ func (s *statement) addDefault(column *catalog.Column, constraint *pg.Constraint
 	return s.addIdentity(column, convertIdentity(constraint.GeneratedWhen), constraint.Options)
 }
 
-func (s *statement) setDefault(column *catalog.Column, node *pg.Node) (err error) {
-	column.Default, column.DefaultDependencies, err = planner.DefineDefault(s.evaluation, s.schema, node, column)
-	return err
+func (s *statement) setDefault(column *catalog.Column, node *pg.Node) error {
+	return planner.DefineDefault(s.evaluation, s.schema, node, column, s.isLegacyDefinition(column.Name))
 }

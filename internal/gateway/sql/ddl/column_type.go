@@ -40,7 +40,7 @@ func (s *statement) bindTypeChange(table *catalog.Table, name string, node *pg.C
 	}
 	source := cmp.Or(node.RawDefault, pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(name)}, node.Location))
 	change.keepsValues = change.column.Type.Includes(table.Columns[change.position].Type) && s.isPlainConversion(source, &change.column)
-	change.conversion, err = planner.BindConversion(source, table, &change.column)
+	change.conversion, err = planner.BindConversion(source, table, &change.column, s.manager.UsesLegacyRules())
 	return change, err
 }
 
@@ -122,7 +122,7 @@ func (s *statement) redefineExpressions(table, next *catalog.Table, changes []ty
 		if err != nil {
 			return err
 		}
-		next.Checks[i].Expression, err = planner.DefineCheck(s.evaluation, node, next)
+		next.Checks[i].Expression, next.Checks[i].IsRevised, err = planner.DefineCheck(s.evaluation, node, next, !check.IsRevised)
 		if err != nil {
 			return err
 		}

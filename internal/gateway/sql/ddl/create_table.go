@@ -256,7 +256,7 @@ func (s *statement) addCheck(table *catalog.Table, constraint *pg.Constraint) (*
 	if err := context.Cause(s.ctx); err != nil {
 		return nil, err
 	}
-	text, err := planner.DefineCheck(s.evaluation, constraint.RawExpr, table)
+	text, isRevised, err := planner.DefineCheck(s.evaluation, constraint.RawExpr, table, s.isLegacyDefinition(table.GetSchemaName(), table.Name, constraint.Conname))
 	if err := cmp.Or(s.checkEnumCasts(table, constraint.RawExpr), err); err != nil {
 		return nil, err
 	}
@@ -270,7 +270,7 @@ func (s *statement) addCheck(table *catalog.Table, constraint *pg.Constraint) (*
 	} else if isConstraintNameTaken(table, name) {
 		return nil, newDuplicateConstraintError(table, name)
 	}
-	table.Checks = append(table.Checks, catalog.Check{Name: name, Expression: text})
+	table.Checks = append(table.Checks, catalog.Check{Name: name, Expression: text, IsRevised: isRevised})
 	sortChecks(table)
 	return table.FindCheck(name), nil
 }

@@ -13,6 +13,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/bulk"
 )
@@ -76,7 +77,7 @@ func (i *Import) AddSample(ctx context.Context, shardIndex uint32, shardRowCount
 	}
 	defer i.manager.pool.Release(bulk.SamplerMemoryBytes)
 	var sampler bulk.Sampler
-	var entry encoding.Entry
+	entry := encoding.Entry{Computer: encoding.Computer{Interrupter: expr.NewInterrupter(ctx)}}
 	err = visitRows(source, func(row []types.Datum) error {
 		rowCount++
 		for _, index := range i.Table.Indexes {
@@ -139,7 +140,7 @@ func (i *Import) sendEntries(ctx context.Context, plan *job.Plan, input ImportPa
 		}
 	}
 	primary := i.Table.GetPrimaryIndex()
-	var entry encoding.Entry
+	entry := encoding.Entry{Computer: encoding.Computer{Interrupter: expr.NewInterrupter(ctx)}}
 	limits := make([]struct {
 		minimum, maximum int64
 		hasValue         bool

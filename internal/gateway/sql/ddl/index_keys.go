@@ -21,8 +21,9 @@ func (s *statement) newIndex(table *catalog.Table, node *pg.IndexStmt) (index *c
 		return nil, nil, err
 	}
 	var totals expr.StoredTotals
+	isLegacy := s.isLegacyDefinition(table.GetSchemaName(), table.Name, node.Idxname)
 	for _, element := range node.IndexParams {
-		key, name, err := s.newKeyColumn(table, element.GetIndexElem(), &totals)
+		key, name, err := s.newKeyColumn(table, element.GetIndexElem(), isLegacy, &totals)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -43,14 +44,14 @@ func (s *statement) newIndex(table *catalog.Table, node *pg.IndexStmt) (index *c
 	}
 	index.IncludeColumns, err = findColumns(table, names[len(node.IndexParams):])
 	if err == nil && node.WhereClause != nil {
-		index.Predicate, err = planner.DefineIndexExpression(s.evaluation, node.WhereClause, table, true, &totals)
+		index.Predicate, err = planner.DefineIndexExpression(s.evaluation, node.WhereClause, table, true, isLegacy, &totals)
 	}
 	return index, names, err
 }
 
-func (s *statement) newKeyColumn(table *catalog.Table, element *pg.IndexElem, totals *expr.StoredTotals) (key catalog.KeyColumn, name string, err error) {
+func (s *statement) newKeyColumn(table *catalog.Table, element *pg.IndexElem, isLegacy bool, totals *expr.StoredTotals) (key catalog.KeyColumn, name string, err error) {
 	node := cmp.Or(element.Expr, pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(element.Name)}, -1))
-	key.Expression, err = planner.DefineIndexExpression(s.evaluation, node, table, false, totals)
+	key.Expression, err = planner.DefineIndexExpression(s.evaluation, node, table, false, isLegacy, totals)
 	if err != nil {
 		return key, "", err
 	}
@@ -76,7 +77,7 @@ func (s *statement) redefineIndexExpressions(table, next *catalog.Table, index *
 		if err != nil {
 			return err
 		}
-		redefined, err := planner.DefineIndexExpression(s.evaluation, node, next, isPredicate, &totals)
+		redefined, err := planner.DefineIndexExpression(s.evaluation, node, next, isPredicate, !expression.IsRevised, &totals)
 		if err == nil {
 			*expression = *redefined
 		}

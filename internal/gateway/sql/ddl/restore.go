@@ -36,6 +36,9 @@ func (m *Manager) Restore(ctx context.Context, location, backupName, tableName, 
 		if err == nil {
 			newIndexIDs, err = m.assignRestoredIDs(ctx, schema, restored)
 		}
+		if err == nil {
+			err = m.checkRestoredRules(restored)
+		}
 		return err
 	})
 	if err != nil {

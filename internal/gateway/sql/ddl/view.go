@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -21,7 +22,8 @@ func (s *statement) createView(node *pg.ViewStmt) error {
 	case len(node.Options) > 0 || node.WithCheckOption != pg.ViewCheckOption_NO_CHECK_OPTION:
 		return sqlerror.NewUnsupported("a view with options")
 	}
-	view, dependencies, err := planner.DefineView(s.evaluation, s.schema, node.Query, listNames(node.Aliases))
+	isLegacy := s.isLegacyDefinition(cmp.Or(node.View.Schemaname, catalog.PublicSchemaName), node.View.Relname)
+	view, dependencies, err := planner.DefineView(s.evaluation, s.schema, node.Query, listNames(node.Aliases), isLegacy)
 	if err != nil {
 		return err
 	}
@@ -30,7 +32,15 @@ func (s *statement) createView(node *pg.ViewStmt) error {
 	}
 	created, err := s.newObject(catalog.KindView, node.View)
 	if node.Replace && sqlerror.HasCode(err, pgerrcode.DuplicateTable) {
-		return s.replaceView(node.View, view, dependencies)
+		err = s.replaceView(node.View, view, dependencies)
+		if view.IsRevised && sqlerror.HasCode(err, pgerrcode.InvalidTableDefinition) {
+			// The columns of a legacy view can have other names and types for the same query.
+			legacy, dependencies, legacyError := planner.DefineView(s.evaluation, s.schema, node.Query, listNames(node.Aliases), true)
+			if legacyError == nil {
+				return s.replaceView(node.View, legacy, dependencies)
+			}
+		}
+		return err
 	} else if err != nil {
 		return err
 	}

@@ -47,7 +47,7 @@ func Compile(table *catalog.Table) (*Table, error) {
 		if err != nil {
 			return nil, err
 		}
-		condition, err := planner.BindCheck(node, table)
+		condition, err := planner.BindCheck(node, table, !check.IsRevised)
 		if err != nil {
 			return nil, err
 		}

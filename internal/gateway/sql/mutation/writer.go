@@ -140,7 +140,7 @@ func (w *Writer) updateEntry(index *catalog.Index, isPrimary bool, oldRow, newRo
 	}
 	var wasUnique bool
 	w.oldKey, wasUnique = index.Layout.AppendKey(w.oldKey[:0], oldRow)
-	newRow, err = w.computer.Apply(index.Layout, newRow)
+	newRow, err = w.computeNewRow(index, oldRow, newRow)
 	if newRow == nil {
 		w.Sink.Delete(w.oldKey)
 		return false, err
@@ -158,9 +158,21 @@ func (w *Writer) updateEntry(index *catalog.Index, isPrimary bool, oldRow, newRo
 	return false, err
 }
 
+// computeNewRow lets an update keep an entry that an earlier release computed with more memory than a new one may use.
+func (w *Writer) computeNewRow(index *catalog.Index, oldRow, newRow []types.Datum) ([]types.Datum, error) {
+	computed, err := w.computer.Apply(index.Layout, newRow)
+	if err != nil && !slices.ContainsFunc(index.Layout.Computation.ListColumns(), func(position int) bool { return !oldRow[position].IsIdentical(newRow[position]) }) {
+		w.computer.HasStoredEntry = w.oldComputer.HasStoredEntry
+		computed, err = w.computer.Apply(index.Layout, newRow)
+		w.computer.HasStoredEntry = false
+	}
+	return computed, err
+}
+
 // computeOldRow returns nil if a stored row has no entry in index. So it is with a row for which an
 // expression fails, which can exist while the index is being built.
 func (w *Writer) computeOldRow(index *catalog.Index, row []types.Datum) []types.Datum {
+	w.oldComputer.HasStoredEntry = index.State == catalog.IndexPublic
 	row, _ = w.oldComputer.Apply(index.Layout, row)
 	return row
 }

@@ -51,6 +51,9 @@ var (
 // Cache maps statement text to plans. C is the caller's compiled form of a plan, a pointer to an
 // immutable value. It is safe for concurrent use.
 type Cache[C comparable] struct {
+	// UsesLegacyRules may be nil. It gives planner.Options.IsLegacy, and never changes from false to true.
+	UsesLegacyRules func() bool
+
 	maxBytes   int
 	statistics *statistics.Cache
 	compile    func(*planner.Statement) (C, error)

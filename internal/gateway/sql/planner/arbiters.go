@@ -32,18 +32,25 @@ func findArbiters(table *logical.Table, clause *pg.OnConflictClause) ([]*catalog
 		}
 		return []*catalog.Index{index}, nil
 	}
-	target, err := bindConflictTarget(table, infer)
+	target, err := bindConflictTarget(table, infer, false)
 	if sqlerror.HasCode(err, pgerrcode.UndefinedParameter) {
 		return nil, newUnsupportedError(infer.Location, "a parameter in a conflict target")
 	} else if err != nil {
 		return nil, err
 	}
-	if !slices.ContainsFunc(arbiters, target.matches) {
-		// The index may have been defined with the zone localtime.
-		if replaced, err := replaceHostZone(&pg.Node{Node: &pg.Node_InferClause{InferClause: infer}}); err == nil {
-			if target, err = bindConflictTarget(table, replaced.GetInferClause()); err != nil {
-				return nil, err
+	// The index may be a legacy definition, and may have been defined with the zone localtime.
+	for _, variant := range []struct{ isLegacy, replacesZone bool }{{true, false}, {false, true}, {true, true}} {
+		if slices.ContainsFunc(arbiters, target.matches) {
+			break
+		}
+		node := &pg.Node{Node: &pg.Node_InferClause{InferClause: infer}}
+		if variant.replacesZone {
+			if node, err = replaceHostZone(node); err != nil {
+				break
 			}
+		}
+		if other, err := bindConflictTarget(table, node.GetInferClause(), variant.isLegacy); err == nil {
+			target = other
 		}
 	}
 	arbiters = slices.DeleteFunc(arbiters, func(index *catalog.Index) bool { return !target.matches(index) })
@@ -70,7 +77,7 @@ type conflictTarget struct {
 	keys, conditions []expr.Expr
 }
 
-func bindConflictTarget(table *logical.Table, infer *pg.InferClause) (*conflictTarget, error) {
+func bindConflictTarget(table *logical.Table, infer *pg.InferClause, isLegacy bool) (*conflictTarget, error) {
 	aliased := *table.Table
 	aliased.Name = table.Alias
 	target := &conflictTarget{table: &logical.Table{Table: table.Table}}
@@ -83,7 +90,7 @@ func bindConflictTarget(table *logical.Table, infer *pg.InferClause) (*conflictT
 			return nil, newError(infer.Location, pgerrcode.InvalidColumnReference, "ASC/DESC and NULLS FIRST/LAST are not allowed in ON CONFLICT clause")
 		}
 		column := pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(element.Name)}, infer.Location)
-		key, err := bindIndexExpression(cmp.Or(element.Expr, column), &aliased, false)
+		key, _, err := bindIndexExpression(cmp.Or(element.Expr, column), &aliased, false, isLegacy)
 		if err != nil {
 			return nil, err
 		}
@@ -92,7 +99,7 @@ func bindConflictTarget(table *logical.Table, infer *pg.InferClause) (*conflictT
 	if infer.WhereClause == nil {
 		return target, nil
 	}
-	predicate, err := bindIndexExpression(infer.WhereClause, &aliased, true)
+	predicate, _, err := bindIndexExpression(infer.WhereClause, &aliased, true, isLegacy)
 	target.conditions = expr.SplitConjunction(predicate)
 	return target, err
 }

@@ -55,6 +55,15 @@ type binder struct {
 	quotedLiterals    []*pg.A_Const
 	literalParameters []LiteralParameter
 
+	// legacyRules selects the variants of functions. indexedRules has further ones that the indexes of their operands follow.
+	legacyRules, indexedRules expr.LegacyRules
+	// tableRules has the rules that any index of the tables bound so far follows.
+	tableRules expr.LegacyRules
+	// hasLegacySyntax makes JSON constructors return json by default, and leaves ARRAY(subquery) without a name.
+	hasLegacySyntax bool
+	// usesRevisedSyntax reports that hasLegacySyntax would have changed a type or a name.
+	usesRevisedSyntax bool
+
 	// keepsLiterals is scope.keepsLiterals for an expression and all its subqueries.
 	keepsLiterals bool
 	// assignedTypes is nil unless the binder is to find the types of the quoted literals that are its keys.
@@ -84,7 +93,7 @@ type origin struct {
 }
 
 func newBinder(schema *catalog.Catalog, options Options) *binder {
-	return &binder{
+	b := &binder{
 		catalog:       schema,
 		options:       options,
 		parameters:    expr.ParameterTypes{Types: slices.Clone(options.ParameterTypes)},
@@ -93,6 +102,7 @@ func newBinder(schema *catalog.Catalog, options Options) *binder {
 		locations:     map[*expr.Column]int32{},
 		subqueryNames: map[*pg.SubLink]string{},
 	}
+	return b.setLegacy(options.IsLegacy)
 }
 
 func (b *binder) checkComplexity() error {

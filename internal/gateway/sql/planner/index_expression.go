@@ -14,10 +14,21 @@ import (
 )
 
 // bindIndexExpression binds the predicate or a key of an index on table. Slot i is the table's column i.
-func bindIndexExpression(node *pg.Node, table *catalog.Table, isPredicate bool) (expr.Expr, error) {
-	b, s := newTableBinder(table)
-	return b.bindIndexExpression(s, node, isPredicate)
+// It follows a legacy index with the same function of the same column, as every statement that could use it does.
+func bindIndexExpression(node *pg.Node, table *catalog.Table, isPredicate, isLegacy bool) (value expr.Expr, isRevised bool, err error) {
+	isRevised, err = defineWithRules(node, isLegacy, func(isLegacy bool) (err error) {
+		b, s := newTableBinder(table)
+		value, err = b.setLegacy(isLegacy).bindIndexExpression(s, node, isPredicate)
+		if err == nil && b.indexedRules != expr.NoLegacyRules {
+			return errLegacyIndex
+		}
+		return err
+	})
+	return value, isRevised, err
 }
+
+// errLegacyIndex makes defineWithRules choose the legacy rules.
+var errLegacyIndex = sqlerror.New(pgerrcode.InvalidObjectDefinition, "the expression is invalid under the rules of an existing index")
 
 func (b *binder) bindIndexExpression(s *scope, node *pg.Node, isPredicate bool) (expr.Expr, error) {
 	if isPredicate {
@@ -34,13 +45,17 @@ func (b *binder) bindIndexExpression(s *scope, node *pg.Node, isPredicate bool) 
 func newTableBinder(table *catalog.Table) (*binder, *scope) {
 	b, s := newBinder(nil, Options{}), newScope(nil)
 	b.columnTypes = table.ListColumnTypes()
-	s.sources = []*source{newTableSource(b.addTable(table, table.Name))}
+	added := b.addTable(table, table.Name)
+	for position := range table.Columns {
+		b.origins[added.FirstSlot+position] = origin{added, position}
+	}
+	s.sources = []*source{newTableSource(added)}
 	return b, s
 }
 
 // DefineIndexExpression returns the stored form of the predicate or a key of an index on table. A literal that
 // depends on the session gets the value that it has in ctx. All expressions of an index share totals.
-func DefineIndexExpression(ctx *expr.Context, node *pg.Node, table *catalog.Table, isPredicate bool, totals *expr.StoredTotals) (*catalog.IndexExpression, error) {
+func DefineIndexExpression(ctx *expr.Context, node *pg.Node, table *catalog.Table, isPredicate, isLegacy bool, totals *expr.StoredTotals) (*catalog.IndexExpression, error) {
 	node, err := replaceHostZone(node)
 	if err != nil {
 		return nil, err
@@ -51,7 +66,7 @@ func DefineIndexExpression(ctx *expr.Context, node *pg.Node, table *catalog.Tabl
 	if err != nil {
 		return nil, err
 	}
-	value, err := bindIndexExpression(node, table, isPredicate)
+	value, isRevised, err := bindIndexExpression(node, table, isPredicate, isLegacy)
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +76,10 @@ func DefineIndexExpression(ctx *expr.Context, node *pg.Node, table *catalog.Tabl
 	if err := totals.Add(value); err != nil {
 		return nil, err
 	}
-	result := &catalog.IndexExpression{}
+	if isRevised {
+		value = expr.RefuseHostZone(value)
+	}
+	result := &catalog.IndexExpression{IsRevised: isRevised}
 	result.Tree, err = expr.Store(value, table.ListColumnTypes())
 	if err != nil {
 		return nil, err

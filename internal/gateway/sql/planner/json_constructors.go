@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -50,6 +51,12 @@ func (b *binder) bindJSONConstructor(s *scope, suffix string, values []*pg.JsonV
 		}
 		arguments[i] = value.RawExpr
 	}
-	// PostgreSQL defaults to jsonb if a value is jsonb, but stored definitions and dumps may use the result as json.
-	return b.bindFunction(s, result.String()+suffix, arguments)
+	operands, err := b.bindArguments(s, result.String()+suffix, arguments)
+	if err != nil {
+		return nil, err
+	}
+	if output == nil && !b.hasLegacySyntax && slices.ContainsFunc(operands, func(operand expr.Expr) bool { return operand.Type() == types.JSONB }) {
+		result, b.usesRevisedSyntax = types.JSONB, true
+	}
+	return expr.NewFunction(result.String()+suffix, convertIdentifiersToNames(operands))
 }

@@ -47,7 +47,7 @@ func (r LabelRenaming) apply(b *binder, root *pg.Node, bind func() error) error 
 func (r LabelRenaming) ApplyToTable(table *catalog.Table) error {
 	return table.EditTrees(func(root *pg.Node, defaultOf *catalog.Column) error {
 		b, s := newTableBinder(table)
-		return r.apply(b, root, func() (err error) {
+		bind := func() (err error) {
 			if defaultOf == nil {
 				_, err = b.bindExpression(s, root)
 				return err
@@ -55,7 +55,8 @@ func (r LabelRenaming) ApplyToTable(table *catalog.Table) error {
 			b.stored = &storedText{dependencies: defaultOf.DefaultDependencies}
 			_, err = b.bindDefault(root, defaultOf.Name, defaultOf.Type)
 			return err
-		})
+		}
+		return r.apply(b, root, func() error { return b.bindForLiterals(root, bind) })
 	})
 }
 

@@ -43,7 +43,7 @@ func (b *binder) bindOperation(s *scope, node *pg.A_Expr) (expr.Expr, error) {
 		if b.operandCollation.isASCII() && strings.HasSuffix(name, "~~*") {
 			return nil, sqlerror.NewUnsupported(`ILIKE with ANY or ALL under collation "C"`)
 		}
-		return expr.NewQuantified(name, node.Kind == pg.A_Expr_Kind_AEXPR_OP_ALL, operands[0], operands[1])
+		return b.legacyRules.NewQuantified(name, node.Kind == pg.A_Expr_Kind_AEXPR_OP_ALL, operands[0], operands[1])
 	}
 	left, err := b.bindFields(s, node.Lexpr)
 	if err != nil {
@@ -70,7 +70,7 @@ func (b *binder) bindOperation(s *scope, node *pg.A_Expr) (expr.Expr, error) {
 	} else if left[0] != nil {
 		left[0], right[0] = pgcatalog.ConvertForComparison(left[0], right[0]), pgcatalog.ConvertForComparison(right[0], left[0])
 	}
-	return newOperation(name, left, right)
+	return b.newOperation(name, left, right)
 }
 
 // getSubjectScope returns the scope for an operand of several comparisons. Each converts a quoted constant to a type of
@@ -135,12 +135,14 @@ func checkFieldCounts(left, right []expr.Expr) error {
 }
 
 // newOperation applies an operator to two values, or a comparison to two rows.
-func newOperation(name string, left, right []expr.Expr) (expr.Expr, error) {
+func (b *binder) newOperation(name string, left, right []expr.Expr) (expr.Expr, error) {
 	if err := checkFieldCounts(left, right); err != nil {
 		return nil, err
 	}
 	if len(left) == 1 {
-		return expr.NewOperator(name, left[0], right[0])
+		call, err := b.legacyRules.NewOperator(name, left[0], right[0])
+		b.recordIndexedRules(call)
+		return call, err
 	}
 	operator, ok := expr.ParseCompareOperator(name)
 	if !ok {
@@ -199,7 +201,7 @@ func (b *binder) bindInList(s *scope, node *pg.A_Expr, operator string) (expr.Ex
 		if err != nil {
 			return nil, err
 		}
-		return newOperation(operator, left, right)
+		return b.newOperation(operator, left, right)
 	})
 }
 

@@ -31,13 +31,13 @@ type Options struct {
 	Text     string
 	// Memory pays for the plan while it grows. It may be nil.
 	Memory expr.Memory
+	// IsLegacy binds the statement as cluster version 2 does.
+	IsLegacy bool
 }
 
 // Build plans a statement for which parser.IsPlannable is true.
 func Build(schema *catalog.Catalog, node *pg.Node, options Options) (*Statement, error) {
-	b := newBinder(schema, options)
-	statement := &Statement{}
-	query, err := b.bindStatement(node, statement)
+	b, statement, query, err := bindWithRules(schema, node, options)
 	if err != nil {
 		return nil, err
 	}
@@ -94,8 +94,8 @@ func (b *binder) bindStatement(node *pg.Node, statement *Statement) (*logical.Qu
 }
 
 // BindDefault binds the DEFAULT expression of a column, and casts it to the column's type.
-func BindDefault(node *pg.Node, columnName string, columnType types.Type) (expr.Expr, error) {
-	return newBinder(nil, Options{}).bindDefault(node, columnName, columnType)
+func BindDefault(node *pg.Node, columnName string, columnType types.Type, isLegacy bool) (expr.Expr, error) {
+	return newBinder(nil, Options{IsLegacy: isLegacy}).bindDefault(node, columnName, columnType)
 }
 
 func (b *binder) bindDefault(node *pg.Node, columnName string, columnType types.Type) (expr.Expr, error) {
@@ -121,7 +121,7 @@ func BindColumnDefault(table *catalog.Table, position int) (expr.Expr, error) {
 }
 
 // BindCheck binds a CHECK expression of table. Slot i is the table's column i.
-func BindCheck(node *pg.Node, table *catalog.Table) (expr.Expr, error) {
+func BindCheck(node *pg.Node, table *catalog.Table, isLegacy bool) (expr.Expr, error) {
 	b, s := newTableBinder(table)
-	return b.bindCondition(s.withClause(checkClause), node, "CHECK")
+	return b.setLegacy(isLegacy).bindCondition(s.withClause(checkClause), node, "CHECK")
 }

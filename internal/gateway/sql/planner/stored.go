@@ -140,6 +140,7 @@ func (b *binder) inspectView(view *catalog.Object, query *pg.Node) error {
 	b.catalog = new(*b.catalog)
 	b.catalog.SearchPath = view.View.SearchPath
 	b.stored = &storedText{dependencies: view.Dependencies, isInspected: true, starTargets: map[*pg.ColumnRef][]*pg.Node{}}
+	b.hasLegacySyntax = !view.View.IsRevised
 	b.stored.dependentKeys = map[*pg.SelectStmt][]*pg.Node{}
 	_, err := b.bindResolvedSelect(newScope(nil), query.GetSelectStmt())
 	return err
@@ -169,10 +170,12 @@ func (b *binder) bindView(s *scope, view *catalog.Object) (*source, error) {
 	if b.viewDepth > maxTotalHeight {
 		return nil, newHeightError()
 	}
-	defer func(schema *catalog.Catalog, stored *storedText, literals []parser.Literal) {
-		b.catalog, b.stored = schema, stored
+	defer func(schema *catalog.Catalog, stored *storedText, literals []parser.Literal, hasLegacySyntax bool) {
+		b.catalog, b.stored, b.hasLegacySyntax = schema, stored, hasLegacySyntax
 		b.options.Literals = literals
-	}(b.catalog, b.stored, b.options.Literals)
+	}(b.catalog, b.stored, b.options.Literals, b.hasLegacySyntax)
+	// No stored value depends on a view, so its functions follow the rules of the statement, and can use the same indexes.
+	b.hasLegacySyntax = !view.View.IsRevised
 	b.catalog = new(*b.catalog)
 	b.catalog.SearchPath = view.View.SearchPath
 	// The locations in the view's tree are not those of the statement's literals.
@@ -195,8 +198,17 @@ func (b *binder) bindView(s *scope, view *catalog.Object) (*source, error) {
 }
 
 // DefineView binds the query of a new view, whose first columns get columnNames.
-func DefineView(ctx *expr.Context, schema *catalog.Catalog, query *pg.Node, columnNames []string) (*catalog.View, []catalog.Dependency, error) {
-	b := newBinder(schema, Options{Memory: ctx.Memory})
+func DefineView(ctx *expr.Context, schema *catalog.Catalog, query *pg.Node, columnNames []string, isLegacy bool) (
+	view *catalog.View, dependencies []catalog.Dependency, err error) {
+	_, err = defineWithRules(query, isLegacy, func(isLegacy bool) (err error) {
+		view, dependencies, err = defineView(ctx, schema, query, columnNames, isLegacy)
+		return err
+	})
+	return view, dependencies, err
+}
+
+func defineView(ctx *expr.Context, schema *catalog.Catalog, query *pg.Node, columnNames []string, isLegacy bool) (*catalog.View, []catalog.Dependency, error) {
+	b := newBinder(schema, Options{Memory: ctx.Memory, IsLegacy: isLegacy})
 	b.stored, query = &storedText{isBeingDefined: true}, proto.CloneOf(query)
 	b.trackLiterals(query)
 	bound, err := b.bindResolvedSelect(newScope(nil), query.GetSelectStmt())
@@ -206,7 +218,7 @@ func DefineView(ctx *expr.Context, schema *catalog.Catalog, query *pg.Node, colu
 	if err := b.finishDefinition(ctx); err != nil {
 		return nil, nil, err
 	}
-	view := &catalog.View{SearchPath: schema.SearchPath}
+	view := &catalog.View{SearchPath: schema.SearchPath, IsRevised: !isLegacy}
 	view.Columns, err = describeViewColumns(bound.targets, columnNames)
 	if err != nil {
 		return nil, nil, err
@@ -262,9 +274,17 @@ func (b *binder) recordReadColumns(bound *boundSelect) {
 	}
 }
 
-// DefineDefault binds a new DEFAULT expression of column, and returns its stored form.
-func DefineDefault(ctx *expr.Context, schema *catalog.Catalog, node *pg.Node, column *catalog.Column) (text string, dependencies []catalog.Dependency, err error) {
-	b := newBinder(schema, Options{})
+// DefineDefault binds a new DEFAULT expression of column, and sets its stored form.
+func DefineDefault(ctx *expr.Context, schema *catalog.Catalog, node *pg.Node, column *catalog.Column, isLegacy bool) (err error) {
+	column.IsDefaultRevised, err = defineWithRules(node, isLegacy, func(isLegacy bool) (err error) {
+		column.Default, column.DefaultDependencies, err = defineDefault(ctx, schema, node, column, isLegacy)
+		return err
+	})
+	return err
+}
+
+func defineDefault(ctx *expr.Context, schema *catalog.Catalog, node *pg.Node, column *catalog.Column, isLegacy bool) (text string, dependencies []catalog.Dependency, err error) {
+	b := newBinder(schema, Options{IsLegacy: isLegacy})
 	b.stored, node = &storedText{isBeingDefined: true}, proto.CloneOf(node)
 	b.trackLiterals(node)
 	if _, err := b.bindDefault(node, column.Name, column.Type); err != nil {
@@ -277,6 +297,7 @@ func DefineDefault(ctx *expr.Context, schema *catalog.Catalog, node *pg.Node, co
 		return "", nil, errCatalogFunctionOutsideQuery
 	}
 	stored := *column
+	stored.IsDefaultRevised = !isLegacy
 	// The column itself depends on its enum.
 	stored.DefaultDependencies = slices.DeleteFunc(b.stored.dependencies, func(required catalog.Dependency) bool { return required.ID == column.TypeID })
 	stored.Default, err = formatDefault(node, column.Type)
@@ -292,7 +313,7 @@ func BindStoredDefault(column *catalog.Column) (expr.Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := newBinder(nil, Options{})
+	b := newBinder(nil, Options{IsLegacy: !column.IsDefaultRevised})
 	b.stored = &storedText{dependencies: column.DefaultDependencies}
 	return b.bindDefault(node, column.Name, column.Type)
 }

@@ -96,21 +96,25 @@ func resolveTableLiterals(ctx *expr.Context, node *pg.Node, table *catalog.Table
 	node = proto.CloneOf(node)
 	b, s := newTableBinder(table)
 	b.trackLiterals(node)
-	if _, err := bind(b, s, node); err != nil {
+	if err := b.bindForLiterals(node, func() error { _, err := bind(b, s, node); return err }); err != nil {
 		return nil, err
 	}
 	return node, b.assignedTypes.resolveTimes(ctx, isSelected)
 }
 
 // DefineCheck binds a new CHECK expression of table, and returns its stored form.
-func DefineCheck(ctx *expr.Context, node *pg.Node, table *catalog.Table) (string, error) {
-	node, err := resolveTableLiterals(ctx, node, table, newLiteralSelector(ctx), func(b *binder, s *scope, node *pg.Node) (expr.Expr, error) {
+func DefineCheck(ctx *expr.Context, node *pg.Node, table *catalog.Table, isLegacy bool) (text string, isRevised bool, err error) {
+	node, err = resolveTableLiterals(ctx, node, table, newLiteralSelector(ctx), func(b *binder, s *scope, node *pg.Node) (expr.Expr, error) {
 		return b.bindCondition(s.withClause(checkClause), node, "CHECK")
 	})
 	if err != nil {
-		return "", err
+		return "", false, err
 	}
-	return parser.FormatExpression(node)
+	isRevised, err = defineWithRules(node, isLegacy, func(isLegacy bool) error { _, err := BindCheck(node, table, isLegacy); return err })
+	if err == nil {
+		text, err = parser.FormatExpression(node)
+	}
+	return text, isRevised, err
 }
 
 // ParseForTypeChange parses an expression of table, a column of which is about to change its type. The time literals are

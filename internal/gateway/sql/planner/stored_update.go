@@ -48,7 +48,7 @@ func (b *binder) updateExpression(text string, bind func(*pg.Node) (expr.Expr, e
 		return text
 	}
 	b.trackLiterals(root)
-	_, err = bind(root)
+	err = b.bindForLiterals(root, func() error { _, err := bind(root); return err })
 	if err == nil && b.assignedTypes.splitClockComparisons(root) {
 		b.trackLiterals(root)
 		_, err = bind(root)

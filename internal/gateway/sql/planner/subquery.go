@@ -195,7 +195,7 @@ func (q *quantifiedBinder) bindComparison() (query *logical.Query, right []expr.
 	if err := checkColumnCount(q.node, len(right), len(q.left)); err != nil {
 		return nil, nil, nil, err
 	}
-	comparison, err = newOperation(q.operator, q.left, right)
+	comparison, err = q.newOperation(q.operator, q.left, right)
 	if err != nil {
 		return nil, nil, nil, err
 	}

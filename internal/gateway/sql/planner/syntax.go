@@ -170,7 +170,10 @@ func (b *binder) deriveColumnName(node *pg.Node) (name string, isStrong bool) {
 		if node.SubLink.SubLinkType == pg.SubLinkType_EXISTS_SUBLINK {
 			return "exists", true
 		}
-		// PostgreSQL names ARRAY(subquery) "array", but stored views and dumps may refer to it as anonymousColumnName.
+		if node.SubLink.SubLinkType == pg.SubLinkType_ARRAY_SUBLINK && !b.hasLegacySyntax {
+			b.usesRevisedSyntax = true
+			return "array", true
+		}
 		if name, isScalar := b.subqueryNames[node.SubLink]; isScalar {
 			return name, true
 		}

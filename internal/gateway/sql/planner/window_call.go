@@ -262,7 +262,7 @@ func newRangeBound(key expr.Expr, operator string, offset expr.Expr, isUpperBoun
 	newInfinity := func(isPositive bool) expr.Expr {
 		return expr.NewConstant(types.NewText(map[bool]string{true: "Infinity", false: "-Infinity"}[isPositive]), types.Unknown)
 	}
-	areInfinite, err := newOperation("=", []expr.Expr{key, offset}, []expr.Expr{newInfinity(operator == "-"), newInfinity(true)})
+	areInfinite, err := expr.NewRowComparison(expr.Equal, []expr.Expr{key, offset}, []expr.Expr{newInfinity(operator == "-"), newInfinity(true)})
 	if err != nil {
 		return nil, err
 	}

@@ -136,8 +136,10 @@ func compilePlan(statement *planner.Statement) (compiled *compiledPlan, err erro
 func NewEngine(client *kv.Client, config Config) *Engine {
 	pool, estimates := exec.NewMemoryPool(config.PoolBytes), statistics.NewCache()
 	schemas := ddl.NewManager(client, pool)
+	plans := plancache.New(config.PlanCacheBytes, estimates, compilePlan)
+	plans.UsesLegacyRules = schemas.UsesLegacyRules
 	return &Engine{
-		config: config, pool: pool, plans: plancache.New(config.PlanCacheBytes, estimates, compilePlan),
+		config: config, pool: pool, plans: plans,
 		services:  transaction.Services{Client: client, Pool: pool, Schemas: schemas, Estimates: estimates},
 		sequences: sequence.NewCache(client, schemas.DecodeCatalog),
 		admission: admission.NewController(config.MaxActiveQueryCount), registry: activity.NewRegistry(client),

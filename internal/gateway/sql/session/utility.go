@@ -200,7 +200,7 @@ func (p *portal) bindArguments(node *pg.ExecuteStmt) (*preparedStatement, error)
 func (p *portal) evaluateArguments(name string, nodes []*pg.Node, parameterTypes []types.Type) ([]types.Datum, error) {
 	arguments := make([]types.Datum, len(nodes))
 	for i, argument := range nodes {
-		expression, err := planner.BindDefault(argument, name, parameterTypes[i])
+		expression, err := planner.BindDefault(argument, name, parameterTypes[i], p.engine.services.Schemas.UsesLegacyRules())
 		if err != nil {
 			return nil, err
 		}

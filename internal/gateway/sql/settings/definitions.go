@@ -61,6 +61,7 @@ var definitions = []definition{
 	{name: "max_index_keys", defaultValue: "32"},
 	{name: catalog.DumpModeSetting, defaultValue: "off", apply: applyBoolean},
 	{name: catalog.KeepClockLiteralsSetting, defaultValue: "off", apply: applyBoolean},
+	{name: catalog.LegacyDefinitionsSetting, apply: acceptText},
 	{name: "ordex.max_batch_rows", defaultValue: "0", apply: func(target *Values, value string) (text string, err error) {
 		target.MaxBatchRows, text, err = parseQuantity(value, countUnits, 0)
 		return text, err

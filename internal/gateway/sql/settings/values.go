@@ -78,7 +78,8 @@ func (s *Values) withValue(name, value string) (*Values, error) {
 		return nil, err
 	case setting.apply == nil:
 		return nil, sqlerror.Newf(pgerrcode.CantChangeRuntimeParam, `parameter "%s" cannot be changed`, setting.name)
-	case len(name)+len(value) > maxSettingBytes || len(s.values) >= maxSettingCount:
+	case len(name)+len(value) > maxSettingBytes && (setting.name != catalog.LegacyDefinitionsSetting || len(value) > catalog.MaxLegacyDefinitionsBytes) ||
+		len(s.values) >= maxSettingCount:
 		return nil, sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "a session can have %d settings of up to %d bytes", maxSettingCount, maxSettingBytes)
 	}
 	result := *s

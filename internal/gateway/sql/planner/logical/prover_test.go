@@ -28,7 +28,7 @@ func TestProverAgreesWithEvaluation(t *testing.T) {
 	for _, text := range texts {
 		node, err := parser.ParseExpression(text)
 		require.NoError(t, err)
-		conditions[text], err = planner.BindCheck(node, table)
+		conditions[text], err = planner.BindCheck(node, table, false)
 		require.NoError(t, err)
 	}
 	isProven := func(known, goal string) bool {

@@ -36,7 +36,7 @@ const schema = `
 func analyzeCondition(t testing.TB, descriptor *catalog.Table, text string) (expr.Expr, *logical.Table, []span.Predicate) {
 	node, err := parser.ParseExpression(text)
 	require.NoError(t, err, text)
-	condition, err := planner.BindCheck(node, descriptor)
+	condition, err := planner.BindCheck(node, descriptor, false)
 	require.NoError(t, err, text)
 	table := &logical.Table{Table: descriptor}
 	analyzer := span.Analyzer{

@@ -1,0 +1,8 @@
+# Compiling a case-insensitive pattern ignored the timeout
+
+- **Found by:** A developer (a model), while adding cancellation points to expressions.
+- **Symptom:** `~* repeat('\S', 2000)` ran for many seconds after `statement_timeout`.
+- **Cause:** Go's parser folds the case of every character of every class, and cannot be interrupted.
+- **Fix:** Patterns spell out their cases, so Go folds nothing. Under the legacy rules, each distinct bracket expression is folded once, after a cancellation point.
+- **Test:** `TestFoldingOfBracketsIsInterruptible`, `TestFoldedBracketsKeepTheirMeaning`.
+- **Remains:** Under the legacy rules, the brackets after a malformed one are folded in one step.
