@@ -1,6 +1,7 @@
 package password
 
 import (
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -26,5 +27,44 @@ func preparePassword(plaintext string) string {
 	if _, err := checks.Prepare(mapped); err != nil || mapped == "" || !utf8.ValidString(plaintext) {
 		return plaintext
 	}
-	return norm.NFKC.String(mapped)
+	return compose(decompose(mapped))
+}
+
+// decompose and compose give the form NFKC. Package norm would insert U+034F after each 30 combining marks.
+func decompose(text string) (characters []rune) {
+	for _, character := range text {
+		characters = append(characters, []rune(norm.NFKD.String(string(character)))...)
+	}
+	for start := 0; start < len(characters); start++ {
+		end := start
+		for end < len(characters) && getCombiningClass(characters[end]) != 0 {
+			end++
+		}
+		slices.SortStableFunc(characters[start:end], func(a, b rune) int { return getCombiningClass(a) - getCombiningClass(b) })
+		start = end
+	}
+	return characters
+}
+
+func compose(characters []rune) string {
+	var result []rune
+	starterIndex := -1
+	for _, character := range characters {
+		class, lastIndex := getCombiningClass(character), len(result)-1
+		if starterIndex >= 0 && (starterIndex == lastIndex || getCombiningClass(result[lastIndex]) < class) {
+			if composite := []rune(norm.NFC.String(string([]rune{result[starterIndex], character}))); len(composite) == 1 {
+				result[starterIndex] = composite[0]
+				continue
+			}
+		}
+		if class == 0 {
+			starterIndex = len(result)
+		}
+		result = append(result, character)
+	}
+	return string(result)
+}
+
+func getCombiningClass(character rune) int {
+	return int(norm.NFD.PropertiesString(string(character)).CCC())
 }
