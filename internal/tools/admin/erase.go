@@ -100,6 +100,10 @@ func (c *Client) waitForJobs(ctx context.Context, timestamp uint64, progress Pro
 // listDroppedFields returns the dropped columns of the tables in view, and the names of those tables.
 func listDroppedFields(view *feed.View) (fields []*storepb.DroppedFields, tableNames []string, err error) {
 	for _, stored := range view.Catalog.ListTables() {
+		// A nameless entry stages the new indexes of an open transaction, so its first index need not be a primary one.
+		if stored.Name == "" {
+			continue
+		}
 		table, err := catalog.DecodeDescriptor(stored.Id, stored.Version, stored.Definition)
 		if err != nil {
 			return nil, nil, fmt.Errorf("find the dropped columns of table %q: %w", stored.Name, err)

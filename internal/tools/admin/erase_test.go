@@ -20,6 +20,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/tools/admin"
 	"ordex.invalid/ordex.git/internal/tools/cluster"
 )
 
@@ -125,4 +126,18 @@ func TestEraseWaitsForOpenJobsAndRemovesTheirRuns(t *testing.T) {
 		}
 	}))
 	require.Empty(t, f.findText(copied))
+}
+
+func TestEraseKeepsTheFieldsOfAnIndexThatAnOpenTransactionCreated(t *testing.T) {
+	f := newSettledFixture(t)
+	f.execute(`CREATE TABLE users (legacy_id int, id int PRIMARY KEY, email text, name text);
+		INSERT INTO users SELECT n, n, 'user' || n, 'name' || n FROM generate_series(1, 1000) n`)
+	f.execute("ALTER TABLE users DROP COLUMN legacy_id")
+	f.execute("BEGIN")
+	f.execute("CREATE UNIQUE INDEX ON users (email)")
+	fields, tableNames, err := admin.ListDroppedFields(f.fetchView())
+	require.NoError(t, err)
+	require.Equal(t, []string{"users"}, tableNames)
+	require.Len(t, fields, 1)
+	f.execute("COMMIT")
 }
