@@ -1075,10 +1075,12 @@ func (x *Origin) GetLine() uint32 {
 type BuildReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// duplicate_key is a key that has several entries, and origins has two of them.
-	DuplicateKey  []byte    `protobuf:"bytes,1,opt,name=duplicate_key,json=duplicateKey,proto3" json:"duplicate_key,omitempty"`
-	Origins       []*Origin `protobuf:"bytes,2,rep,name=origins,proto3" json:"origins,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DuplicateKey []byte    `protobuf:"bytes,1,opt,name=duplicate_key,json=duplicateKey,proto3" json:"duplicate_key,omitempty"`
+	Origins      []*Origin `protobuf:"bytes,2,rep,name=origins,proto3" json:"origins,omitempty"`
+	// duplicate_value is the value of one of them, since the key alone does not determine a column such as a numeric.
+	DuplicateValue []byte `protobuf:"bytes,3,opt,name=duplicate_value,json=duplicateValue,proto3" json:"duplicate_value,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BuildReply) Reset() {
@@ -1121,6 +1123,13 @@ func (x *BuildReply) GetDuplicateKey() []byte {
 func (x *BuildReply) GetOrigins() []*Origin {
 	if x != nil {
 		return x.Origins
+	}
+	return nil
+}
+
+func (x *BuildReply) GetDuplicateValue() []byte {
+	if x != nil {
+		return x.DuplicateValue
 	}
 	return nil
 }
@@ -1220,11 +1229,12 @@ const file_internal_api_bulkpb_bulk_proto_rawDesc = "" +
 	"\x10partition_number\x18\x02 \x01(\rR\x0fpartitionNumber\"9\n" +
 	"\x06Origin\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x06R\buploadId\x12\x12\n" +
-	"\x04line\x18\x02 \x01(\rR\x04line\"_\n" +
+	"\x04line\x18\x02 \x01(\rR\x04line\"\x88\x01\n" +
 	"\n" +
 	"BuildReply\x12#\n" +
 	"\rduplicate_key\x18\x01 \x01(\fR\fduplicateKey\x12,\n" +
-	"\aorigins\x18\x02 \x03(\v2\x12.ordex.bulk.OriginR\aoriginsB-Z+ordex.invalid/ordex.git/internal/api/bulkpbb\x06proto3"
+	"\aorigins\x18\x02 \x03(\v2\x12.ordex.bulk.OriginR\aorigins\x12'\n" +
+	"\x0fduplicate_value\x18\x03 \x01(\fR\x0eduplicateValueB-Z+ordex.invalid/ordex.git/internal/api/bulkpbb\x06proto3"
 
 var (
 	file_internal_api_bulkpb_bulk_proto_rawDescOnce sync.Once

@@ -13,6 +13,8 @@ import (
 // DuplicateKeyError reports that several entries of a job have one key.
 type DuplicateKeyError struct {
 	Key []byte
+	// Value is that of one of the entries, or nil.
+	Value []byte
 	// Rows has the input rows of two of them, unless the job allows duplicates.
 	Rows []InputRow
 }
@@ -26,7 +28,7 @@ type InputRow struct {
 func (e *DuplicateKeyError) Error() string { return "the job has a duplicate key" }
 
 func newDuplicateKeyError(reply *bulkpb.BuildReply, parts []*bulkpb.Part) *DuplicateKeyError {
-	duplicate := &DuplicateKeyError{Key: reply.DuplicateKey}
+	duplicate := &DuplicateKeyError{Key: reply.DuplicateKey, Value: reply.DuplicateValue}
 	for _, part := range parts {
 		for _, origin := range reply.Origins {
 			if origin.UploadId == part.UploadId {

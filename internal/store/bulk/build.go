@@ -13,8 +13,11 @@ import (
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
 	"ordex.invalid/ordex.git/internal/api/job"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/data/sortedrun"
 )
+
+const maxReportedValueBytes = 64 << 10
 
 var errDuplicateKey = errors.New("duplicate key")
 
@@ -149,6 +152,9 @@ func (b *partitionBuild) recordDuplicate(entry *sortedrun.Entry) error {
 		b.reply.DuplicateKey = append(b.reply.DuplicateKey[:0], entry.Key...)
 	case entry.Line != 0:
 		b.reply.DuplicateKey = bytes.Clone(entry.Key)
+		if len(entry.Value) <= maxReportedValueBytes && b.Node.GetClusterVersion() >= version.Integrity {
+			b.reply.DuplicateValue = bytes.Clone(entry.Value)
+		}
 		return errDuplicateKey
 	}
 	return nil

@@ -97,7 +97,7 @@ func (i *Import) buildAndPublish(ctx context.Context, validate ImportValidator) 
 	}
 	_, err := i.job.Build(ctx, false)
 	if duplicate, isDuplicate := errors.AsType[*bulk.DuplicateKeyError](err); isDuplicate {
-		violation, first, second := mutation.NewUniqueViolation(i.Table, duplicate.Key, nil), duplicate.Rows[0], duplicate.Rows[1]
+		violation, first, second := mutation.NewUniqueViolation(i.Table, duplicate.Key, duplicate.Value), duplicate.Rows[0], duplicate.Rows[1]
 		violation.Detail += fmt.Sprintf(" It is also in %s, line %d.", first.FileName, first.LineNumber)
 		violation.Where = fmt.Sprintf("%s, line %d", second.FileName, second.LineNumber)
 		return violation

@@ -20,11 +20,22 @@ import (
 )
 
 func importText(t *testing.T, c *cluster.Cluster, tableName, text string) {
+	require.NoError(t, runImport(t, c, tableName, text))
+}
+
+func runImport(t *testing.T, c *cluster.Cluster, tableName, text string) error {
 	input := importer.Input{GetSample: func() []byte { return nil }, Parts: []importer.Part{{Open: func(context.Context) (io.ReadCloser, error) {
 		return io.NopCloser(strings.NewReader(text)), nil
 	}}}}
 	_, err := importer.Run(t.Context(), importer.Options{DSNs: c.DSNs, Table: tableName, ConnectionCount: 1}, input)
-	require.NoError(t, err)
+	return err
+}
+
+func TestImportReportsDuplicateNumericKey(t *testing.T) {
+	t.Parallel()
+	c := kvtest.StartCluster(t, 3)
+	sqltest.Connect(t, c.DSNs[0]).MustRun("CREATE TABLE prices (price numeric PRIMARY KEY)")
+	require.ErrorContains(t, runImport(t, c, "prices", "1.50\n1.50\n"), "Key (price)=(1.50) already exists")
 }
 
 func TestImportAdvancesSequencesBelowOne(t *testing.T) {
