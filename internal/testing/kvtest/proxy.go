@@ -19,6 +19,8 @@ import (
 const (
 	helloBytes       = 16
 	frameHeaderBytes = 6
+	callIDBytes      = 8
+	replyFrameKind   = 2
 )
 
 // Fault is what a FaultProxy does with one frame from the client. The zero value forwards it.
@@ -27,6 +29,8 @@ type Fault struct {
 	Delay time.Duration
 	// Refusal, unless Complete, answers every item of a read request with this code.
 	Refusal readwire.Code
+	// Reply, unless nil, answers a call in place of the server.
+	Reply []byte
 	// IsDropped discards the frame, and IsBroken closes the connection after it.
 	IsDropped, IsBroken bool
 }
@@ -117,6 +121,8 @@ func (p *FaultProxy) serve(client net.Conn) {
 		case chosen.IsDropped:
 		case chosen.Refusal != readwire.Complete:
 			_, _ = client.Write(buildRefusal(frame[frameHeaderBytes:], chosen.Refusal))
+		case chosen.Reply != nil:
+			_, _ = client.Write(buildReply(frame[frameHeaderBytes:], chosen.Reply))
 		case chosen.Delay > 0:
 			time.AfterFunc(chosen.Delay, func() { _, _ = server.Write(frame) })
 		case chosen.IsBroken:
@@ -126,6 +132,11 @@ func (p *FaultProxy) serve(client net.Conn) {
 			_, _ = server.Write(frame)
 		}
 	}
+}
+
+func buildReply(call, payload []byte) []byte {
+	frame := append(binary.LittleEndian.AppendUint32(nil, uint32(callIDBytes+len(payload))), replyFrameKind, 0)
+	return append(append(frame, call[:callIDBytes]...), payload...)
 }
 
 func buildRefusal(request []byte, code readwire.Code) []byte {

@@ -21,6 +21,7 @@ func AbortAndRemoveIntents(t *testing.T, aborted *Transaction) {
 const (
 	MaxFlushCount       = maxFlushCount
 	FlushThresholdBytes = flushThresholdBytes
+	FrozenTimeoutFactor = frozenTimeoutFactor
 	ResolveDelay        = maxResolveDelay
 )
 

@@ -106,6 +106,7 @@ func (f *flush) run(ctx context.Context, previous *task) error {
 	delays := route.NewBackoff()
 	var deadline time.Time
 	for err == nil {
+		previousWaitCount := f.waitCount
 		requests, err = f.prepareAll(ctx, requests)
 		if err != nil {
 			return err
@@ -114,7 +115,8 @@ func (f *flush) run(ctx context.Context, previous *task) error {
 			// This undoes nothing. It fences the unanswered attempts, if there were any.
 			return f.transaction.undo(ctx, f.sequence, f.sequence, false)
 		}
-		if deadline.IsZero() {
+		// A wait for a lock is not time for which the range was frozen.
+		if deadline.IsZero() || f.waitCount > previousWaitCount {
 			deadline = time.Now().Add(frozenTimeoutFactor * client.UnavailableTimeout)
 		} else if time.Now().After(deadline) {
 			return errRangeFrozen

@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
@@ -40,6 +41,7 @@ func TestTransactions(t *testing.T) {
 	t.Run("Deadlock", f.testDeadlock)
 	t.Run("LargeTransaction", f.testLargeTransaction)
 	t.Run("LatePrepare", f.testLatePrepare)
+	t.Run("LockWaitBetweenMoves", f.testLockWaitBetweenMoves)
 	t.Run("LostCommitReply", f.testLostCommitReply)
 	t.Run("LostDecisions", f.testLostDecisions)
 	t.Run("TransfersSurviveFaults", f.testTransfersSurviveFaults)
@@ -167,6 +169,34 @@ func (f writeFixture) testLatePrepare(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, storepb.Code_CODE_FENCED, outcome.Code)
 	kvtest.RequireValues(t, kvtest.BeginReader(t, f.client), []string{"kept", ""}, kept, undone)
+}
+
+func (f writeFixture) testLockWaitBetweenMoves(t *testing.T) {
+	const timeout = 3 * time.Second
+	key, proxy := kvtest.CreateIndex(t, f.client).MakeKey(1), kvtest.StartFaultProxy(t)
+	client := kvtest.OpenClient(t, f.cluster, proxy, kv.Config{UnavailableTimeout: timeout})
+	holder := f.client.BeginTransaction(kvtest.BeginReader(t, f.client))
+	holder.Put(key, []byte("rolled back"))
+	require.NoError(t, holder.EndStatement(t.Context()))
+	frozen, err := proto.Marshal(&storepb.Outcome{Code: storepb.Code_CODE_FROZEN})
+	require.NoError(t, err)
+	var refusesNext atomic.Bool
+	refusesNext.Store(true)
+	proxy.Inject(func(_ string, method transport.Method) kvtest.Fault {
+		if method == storepb.MethodPrepare && refusesNext.Swap(false) {
+			return kvtest.Fault{Reply: frozen}
+		}
+		return kvtest.Fault{}
+	})
+	var writing sync.WaitGroup
+	writing.Go(func() {
+		assert.NoError(t, kvtest.CommitWrites(t.Context(), client, func(w *kv.Transaction) { w.Put(key, []byte("waited")) }))
+	})
+	time.Sleep(transaction.FrozenTimeoutFactor*timeout + time.Second)
+	refusesNext.Store(true)
+	holder.RollbackAndWait()
+	writing.Wait()
+	kvtest.RequireValues(t, kvtest.BeginReader(t, f.client), []string{"waited"}, key)
 }
 
 func (f writeFixture) testLostCommitReply(t *testing.T) {
