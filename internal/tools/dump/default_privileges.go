@@ -11,11 +11,12 @@ import (
 // recordDefaultGrantees takes a statement that describes the target.
 func (r *restorer) recordDefaultGrantees(node *pg.Node) {
 	for _, grantee := range node.GetAlterDefaultPrivilegesStmt().GetAction().GetGrantees() {
-		name := "PUBLIC"
-		if role := grantee.GetRoleSpec(); role.Roletype == pg.RoleSpecType_ROLESPEC_CSTRING {
+		name := "CURRENT_USER"
+		switch role := grantee.GetRoleSpec(); role.Roletype {
+		case pg.RoleSpecType_ROLESPEC_CSTRING:
 			name = pgx.Identifier{role.Rolename}.Sanitize()
-		} else if role.Roletype != pg.RoleSpecType_ROLESPEC_PUBLIC {
-			continue
+		case pg.RoleSpecType_ROLESPEC_PUBLIC:
+			name = "PUBLIC"
 		}
 		if !slices.Contains(r.defaultGrantees, name) {
 			r.defaultGrantees = append(r.defaultGrantees, name)

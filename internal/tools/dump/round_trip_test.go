@@ -138,8 +138,9 @@ func TestRestoreIgnoresDefaultPrivilegesOfTarget(t *testing.T) {
 	client := sqltest.Connect(t, dsn)
 	client.MustRun("CREATE TABLE salaries (amount int); CREATE ROLE dashboard")
 	client.MustRun(`CREATE VIEW totals AS TABLE salaries; CREATE SEQUENCE numbers; CREATE TABLE offices (id serial); GRANT SELECT ON offices TO dashboard;
-		ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO dashboard; ALTER DEFAULT PRIVILEGES GRANT SELECT ON SEQUENCES TO PUBLIC`)
+		ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO dashboard, CURRENT_USER; ALTER DEFAULT PRIVILEGES GRANT SELECT ON SEQUENCES TO PUBLIC`)
 	dumpAndRestore(t, dsn, "DROP TABLE salaries, offices CASCADE; DROP SEQUENCE numbers")
+	client.Expect("SELECT relacl IS NULL FROM pg_class WHERE relname = 'salaries'", "t")
 	client.MustRun("SET ROLE dashboard; TABLE offices")
 	for _, relation := range []string{"salaries", "totals", "numbers", "offices_id_seq"} {
 		client.Expect("TABLE "+relation, "ERROR 42501")
