@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -298,4 +299,42 @@ func TestProbeFindsTheBlockedDiskOfAnIdleStore(t *testing.T) {
 		c.crash(store)
 		c.start(store)
 	})
+}
+
+func TestLeaderWithBlockedDataResignsOnlyToABetterStore(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		blockedFollowerCount int
+		followerSyncDelay    time.Duration
+	}{"alone": {}, "with a follower": {blockedFollowerCount: 1}, "with all": {blockedFollowerCount: 2}, "beside slow disks": {followerSyncDelay: 100 * time.Millisecond}} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, func(t *testing.T, c *cluster) {
+				time.Sleep(10 * time.Second)
+				leader, followers := c.findLeaderMachine(1), c.listFollowers(1)
+				for _, follower := range followers {
+					follower.disk.syncDelay.Store(int64(scenario.followerSyncDelay))
+				}
+				c.writeValues(1, 1)
+				hasBetterStore := scenario.blockedFollowerCount < len(followers)
+				for _, store := range append([]*machine{leader}, followers[:scenario.blockedFollowerCount]...) {
+					host := store.process.Load().host
+					host.SetDataBlocked(true)
+					host.SetBypassed(hasBetterStore)
+					defer host.SetDataBlocked(false)
+				}
+				time.Sleep(5 * time.Second)
+				for range 20 {
+					if hasBetterStore {
+						assert.True(t, slices.Contains(followers[scenario.blockedFollowerCount:], c.findLeaderMachine(1)))
+					} else {
+						assert.Same(t, leader, c.findLeaderMachine(1))
+					}
+					c.writeValues(1, 1)
+					time.Sleep(time.Second)
+				}
+				for _, follower := range followers {
+					follower.disk.syncDelay.Store(0)
+				}
+			})
+		})
+	}
 }

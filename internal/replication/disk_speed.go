@@ -15,6 +15,8 @@ const (
 	failingSyncCount    = 8
 	// slowDiskTicks lets the fsync in progress finish when all disks recover together.
 	slowDiskTicks = 3
+	// bypassedTicks is how long a leader whose data is blocked waits for a good successor before it accepts any.
+	bypassedTicks = 15
 )
 
 // diskSpeed classifies the disk of a Host by its recent fsyncs.
@@ -23,6 +25,8 @@ type diskSpeed struct {
 	wasLastSyncSlow atomic.Bool
 	// failingCount counts consecutive fsyncs above failingSyncDuration.
 	failingCount atomic.Int64
+
+	isDataBlocked, isBypassed atomic.Bool
 }
 
 func (d *diskSpeed) recordSync(duration time.Duration) {
@@ -37,6 +41,16 @@ func (d *diskSpeed) recordSync(duration time.Duration) {
 // HasSlowDisk reports whether the last several fsyncs were all very slow.
 func (h *Host) HasSlowDisk() bool { return h.diskSpeed.failingCount.Load() >= failingSyncCount }
 
+// SetDataBlocked records whether the files of the state machines block. The Host then hands over its leaderships if
+// it can. It still logs and votes, so its groups keep their majority if other nodes have the same fault.
+func (h *Host) SetDataBlocked(isBlocked bool) { h.diskSpeed.isDataBlocked.Store(isBlocked) }
+
+// IsDataBlocked returns the last argument of SetDataBlocked.
+func (h *Host) IsDataBlocked() bool { return h.diskSpeed.isDataBlocked.Load() }
+
+// SetBypassed records whether meta knows a replica that is not blocked in each group of this store.
+func (h *Host) SetBypassed(isBypassed bool) { h.diskSpeed.isBypassed.Store(isBypassed) }
+
 // ProbeDisk starts a small write to the log, so that a blocked disk stalls the Host even if its groups are idle.
 func (h *Host) ProbeDisk() {
 	h.inbox.offerTask(func() {
@@ -49,12 +63,26 @@ func (h *Host) ProbeDisk() {
 
 func (m *member) resignIfDiskIsSlow() {
 	l := m.leading
-	if !m.host.HasSlowDisk() || !slices.ContainsFunc(m.configuration.peers, m.canLeadWell) {
+	if !m.host.HasSlowDisk() && !m.host.IsDataBlocked() || !slices.ContainsFunc(m.configuration.peers, m.canLeadWell) {
 		l.slowDiskTickCount = 0
 		return
 	}
 	l.slowDiskTickCount++
 	if l.slowDiskTickCount >= slowDiskTicks {
 		m.resign(m.canLeadWell)
+	}
+}
+
+// resignIfBypassed prefers a slow successor to blocked data. An idle follower counts as slow for as long as its last sync was.
+func (m *member) resignIfBypassed() {
+	l := m.leading
+	if !m.host.IsDataBlocked() || !m.host.diskSpeed.isBypassed.Load() {
+		l.bypassedTickCount = 0
+		return
+	}
+	l.bypassedTickCount++
+	if l.bypassedTickCount >= bypassedTicks {
+		l.bypassedTickCount = 0
+		m.resign(m.canServe)
 	}
 }

@@ -39,7 +39,7 @@ type leadership struct {
 	// reached it counts as caught up.
 	caughtUpIndex, nextCaughtUpIndex            uint64
 	preferredLeaderTickCount, slowDiskTickCount int
-	metaSilenceTickCount                        int
+	metaSilenceTickCount, bypassedTickCount     int
 
 	// snapshots cancels the transfers in progress, by recipient.
 	snapshots        map[uint64]context.CancelFunc
@@ -117,6 +117,7 @@ func (m *member) handleLeaderTick() {
 		m.resign(m.canServe)
 	}
 	m.resignIfDiskIsSlow()
+	m.resignIfBypassed()
 	m.resignIfMetaIsSilent()
 	m.resign(func(follower *peer) bool { return m.hasMoreSpace(follower) || m.isFasterSuccessor(follower) })
 	m.transferToPreferredLeader()

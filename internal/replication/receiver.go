@@ -95,7 +95,7 @@ func (r *receiver) receiveHeartbeat(replica *Replica, beat heartbeat) {
 	if current.term == beat.term {
 		replica.leaderContactTick.Store(r.host.tick.Load() + beat.getSlackTicks())
 		r.host.latencySlackTicks.Store(beat.latencySlackTicks)
-		beat.hasSlowDisk = r.host.diskSpeed.wasLastSyncSlow.Load() || replica.isDamaged.Load() || replica.lacksMetaContact()
+		beat.hasSlowDisk = r.host.diskSpeed.wasLastSyncSlow.Load() || r.host.IsDataBlocked() || replica.isDamaged.Load() || replica.lacksMetaContact()
 		beat.diskLevel, beat.headroomBytes = replica.getReportedDiskLevel(beat.committed.Index), r.host.headroomBytes.Load()
 		beat.memoryPercent = r.host.getOwnMemoryPercent()
 		r.acks = beat.appendTo(r.acks)

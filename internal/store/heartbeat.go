@@ -34,6 +34,7 @@ func (s *server) runHeartbeats(ctx context.Context) error {
 	defer cancel()
 	watermarks := make(chan *storepb.CollectGarbageRequest, 1)
 	s.tasks.Go(func() { s.runMaintenance(ctx, watermarks) })
+	s.tasks.Go(func() { s.runVolumeProbes(ctx) })
 	sizes := map[uint32]groupSize{}
 	for {
 		isDue := time.After(wait.GetAlignedDelay(metapb.HeartbeatInterval))
@@ -44,6 +45,7 @@ func (s *server) runHeartbeats(ctx context.Context) error {
 			return err
 		} else {
 			s.host.FollowInstructions(reply.Instructions)
+			s.host.SetBypassed(reply.IsBypassed)
 			s.superviseBulkCalls(reply.IsBypassed)
 			select {
 			case watermarks <- &storepb.CollectGarbageRequest{GcWatermark: reply.GcWatermark, UnpublishedIndexIds: reply.UnpublishedIndexIds}:
@@ -65,7 +67,7 @@ func (s *server) runHeartbeats(ctx context.Context) error {
 // superviseBulkCalls keeps a job from waiting for a handler that never returns from a blocked disk. Once other stores
 // can do its work, the store closes the connection, so that the caller treats it as unreachable.
 func (s *server) superviseBulkCalls(isBypassed bool) {
-	connections := s.node.ListBusyConnections(transport.ClassBulk)
+	connections := s.listBulkConnections()
 	if isBypassed {
 		for _, connection := range connections {
 			connection.Close()
@@ -73,6 +75,10 @@ func (s *server) superviseBulkCalls(isBypassed bool) {
 	} else if len(connections) > 0 {
 		s.host.ProbeDisk()
 	}
+}
+
+func (s *server) listBulkConnections() []*transport.Conn {
+	return s.node.ListBusyConnections(transport.ClassBulk)
 }
 
 func (s *server) sendHeartbeat(ctx context.Context, sizes map[uint32]groupSize) (*metapb.HeartbeatReply, error) {
@@ -86,7 +92,7 @@ func (s *server) sendHeartbeat(ctx context.Context, sizes map[uint32]groupSize) 
 		DiskAvailableBytes: usage.AvailableBytes,
 		LatencyNanoseconds: int64(s.host.GetLatency()),
 		HasSlowDisk:        s.host.HasSlowDisk(),
-		IsStalled:          s.host.IsStalled(),
+		IsStalled:          s.host.IsStalled() || s.host.IsDataBlocked(),
 	}
 	pacer := s.db.NewTaskPacer()
 	for _, group := range s.listLedGroups() {
