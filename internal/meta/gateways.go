@@ -88,6 +88,26 @@ func (t *gatewayTracker) getConns() map[uint64]*transport.Conn {
 	return conns
 }
 
+// getReconnectTime returns when every gateway that runs has a connection to this leader: those of the previous
+// leader, and those whose connection has closed.
+func (t *gatewayTracker) getReconnectTime() time.Time {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	latest := t.startedAt
+	for _, last := range t.pins {
+		if last.oldestSnapshot != math.MaxUint64 && !last.conn.IsConnected() && last.receivedAt.After(latest) {
+			latest = last.receivedAt
+		}
+	}
+	return latest.Add(abandonTimeout)
+}
+
+// hasExited reports whether a gateway's connection has closed, and it has had the time to open another.
+func (t *gatewayTracker) hasExited(gatewayID uint64, now time.Time) bool {
+	last := t.getPin(gatewayID)
+	return last.conn != nil && !last.conn.IsConnected() && now.Sub(last.receivedAt) >= abandonTimeout
+}
+
 func (s *server) handlePin(encoded []byte, responder transport.Responder) {
 	handle := newLeaderHandler(s, func(l *leader, _ context.Context, request *metapb.PinRequest) (*metapb.PinReply, error) {
 		l.gateways.record(request, responder.Conn(), time.Now())

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/meta/lockqueue"
@@ -16,6 +18,7 @@ import (
 type leader struct {
 	*server
 	gateways   *gatewayTracker
+	relays     *semaphore.Weighted
 	stores     *storeTracker
 	balancer   *ranges.Balancer
 	lockQueues *lockqueue.Queues
@@ -53,7 +56,7 @@ func (s *server) lead(ctx context.Context) error {
 		Machine: s.machine, Node: s.node, Propose: s.propose,
 		GetGroupStatus: s.supervisor.GetGroupStatus, GetDiskUsage: stores.getDiskUsage,
 	}
-	l := &leader{server: s, gateways: newGatewayTracker(now), stores: stores, balancer: ranges.NewBalancer(cluster, s.config.Balancer)}
+	l := &leader{server: s, gateways: newGatewayTracker(now), relays: semaphore.NewWeighted(maxRelayCount), stores: stores, balancer: ranges.NewBalancer(cluster, s.config.Balancer)}
 	l.lockQueues = lockqueue.New(s.machine.GetStatuses)
 	s.leader.Store(l)
 	defer s.leader.Store(nil)

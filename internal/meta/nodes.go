@@ -37,8 +37,10 @@ func (l *leader) listPeers() map[string]transport.Caller {
 			peers["store "+store.Address] = l.node.GetPeer(store.Address, transport.ClassControl)
 		}
 	}
-	for _, conn := range l.gateways.getConns() {
-		peers["gateway "+conn.GetRemoteAddress()] = conn
+	for gatewayID, conn := range l.gateways.getConns() {
+		if !l.gateways.hasExited(gatewayID, time.Now()) {
+			peers["gateway "+conn.GetRemoteAddress()] = conn
+		}
 	}
 	return peers
 }
@@ -64,8 +66,7 @@ func (l *leader) listNodes(ctx context.Context, _ *metapb.Empty) (*metapb.NodesR
 }
 
 func (l *leader) upgradeCluster(ctx context.Context, _ *metapb.Empty) (*metapb.ClusterVersion, error) {
-	// A new leader does not yet know every gateway.
-	if err := wait.Sleep(ctx, abandonTimeout-time.Since(l.gateways.startedAt)); err != nil {
+	if err := wait.Sleep(ctx, time.Until(l.gateways.getReconnectTime())); err != nil {
 		return nil, err
 	}
 	listing, err := l.listNodes(ctx, nil)

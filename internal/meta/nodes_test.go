@@ -1,12 +1,18 @@
 package meta
 
 import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/api/metaclient"
+	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/base/version"
 )
@@ -78,4 +84,55 @@ func TestNewClusterStartsAtNewestVersion(t *testing.T) {
 	listing, err := c.newClient().ListNodes(c.newContext())
 	require.NoError(t, err)
 	require.EqualValues(t, version.Supported.Newest, listing.ClusterVersion)
+}
+
+// connectGateway returns the node of a new gateway, once the leader knows it.
+func (c *testCluster) connectGateway(serveSessions func(context.Context, *metapb.SessionsRequest) (*metapb.SessionsReply, error)) *transport.Node {
+	node, err := transport.NewNode(transport.Config{MetaAddresses: c.configs[0].MetaAddresses})
+	require.NoError(c.t, err)
+	c.t.Cleanup(node.Close)
+	transport.HandleProto(node, metapb.MethodServeSessions, serveSessions)
+	c.waitForLeader(c.newClient())
+	client := metaclient.New(node)
+	c.t.Cleanup(client.Close)
+	mirror, err := client.OpenMirror(c.newContext(), nil)
+	require.NoError(c.t, err)
+	c.t.Cleanup(mirror.Close)
+	require.Eventually(c.t, func() bool {
+		listing, err := client.ListNodes(c.newContext())
+		return err == nil && slices.ContainsFunc(listing.Nodes, func(node *metapb.NodeDescription) bool { return strings.HasPrefix(node.Name, "gateway") })
+	}, testTimeout, describeTimeout/10)
+	return node
+}
+
+func TestUpgradeIgnoresAGatewayThatHasExited(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, Config{})
+	client := c.newClient()
+	c.connectGateway(nil).Close()
+	// This call ends once meta has seen the close, or has waited for it.
+	_, err := client.ListNodes(c.newContext())
+	require.NoError(t, err)
+	// The stores of this cluster do not run, and they are examined after the gateways.
+	_, err = client.UpgradeCluster(c.newContext())
+	require.ErrorContains(t, err, "store ")
+}
+
+func TestRelayLimitsConcurrentLists(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, Config{})
+	c.connectGateway(func(ctx context.Context, _ *metapb.SessionsRequest) (*metapb.SessionsReply, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+	client, start := c.newClient(), time.Now()
+	var calls sync.WaitGroup
+	for range 2 * maxRelayCount {
+		calls.Go(func() {
+			_, err := client.RelaySessionsRequest(c.newContext(), &metapb.SessionsRequest{})
+			assert.NoError(t, err)
+		})
+	}
+	calls.Wait()
+	require.GreaterOrEqual(t, time.Since(start), 2*relayTimeout, "the second half waits for the first")
 }

@@ -13,8 +13,12 @@ import (
 	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
-// relayTimeout is how long a gateway has to answer a relayed request.
-const relayTimeout = 2 * time.Second
+const (
+	// relayTimeout is how long a gateway has to answer a relayed request.
+	relayTimeout = 2 * time.Second
+	// maxRelayCount bounds the lists in memory. It is not lower, because each takes relayTimeout while a gateway is silent.
+	maxRelayCount = 16
+)
 
 // relaySessionsRequest passes request to the other gateways that it concerns, and merges their replies.
 // Gateways listen only for clients, so it uses the connections on which their heartbeats arrive.
@@ -22,6 +26,13 @@ func (l *leader) relaySessionsRequest(ctx context.Context, request *metapb.Sessi
 	// A new leader knows a gateway only after its next heartbeat.
 	if err := wait.Sleep(ctx, 2*metapb.HeartbeatInterval-time.Since(l.gateways.startedAt)); err != nil {
 		return nil, err
+	}
+	// A signal has a small reply, and must not wait behind lists.
+	if request.Signal == nil {
+		if l.relays.Acquire(ctx, 1) != nil {
+			return nil, metapb.ErrRetry
+		}
+		defer l.relays.Release(1)
 	}
 	encoded, err := proto.Marshal(request)
 	if err != nil {

@@ -3,18 +3,24 @@ package pgcatalog
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/data/expr"
 )
 
-// maxParallelListCount bounds the lists of sessions that are being built, whose size is not known yet.
-const maxParallelListCount = 8
+const (
+	// maxParallelListCount bounds the lists of sessions that are being built, whose size is not known yet.
+	maxParallelListCount = 8
+	// maxListSizeAge is how long the size of the latest list is a reason to refuse another.
+	maxListSizeAge = 5 * time.Second
+)
 
 var (
 	listSemaphore = make(chan struct{}, maxParallelListCount)
 	// lastListBytes is the size of the latest list, which a scan reserves before it builds its own.
 	lastListBytes atomic.Int64
+	lastListTime  atomic.Pointer[time.Time]
 )
 
 func listSessions(ctx *expr.Context) ([]*metapb.Session, error) {
@@ -34,7 +40,8 @@ func admitList(ctx *expr.Context) error {
 	statementContext := ctx.Session.GetStatementContext()
 	for {
 		expectedBytes := lastListBytes.Load()
-		if err := ctx.Reserve(int(expectedBytes)); err != nil {
+		// Only a new list shows whether sessions have ended, so an old size refuses no scan.
+		if err := ctx.Reserve(int(expectedBytes)); err != nil && (expectedBytes == 0 || time.Since(*lastListTime.Load()) < maxListSizeAge) {
 			return err
 		}
 		select {
@@ -64,6 +71,7 @@ func buildList(source Source, ownProcessID int32) (sessions []*metapb.Session, s
 			sizeBytes += len(session.Query) + len(session.ApplicationName)
 		}
 	}
+	lastListTime.Store(new(time.Now()))
 	lastListBytes.Store(int64(sizeBytes))
 	return sessions, sizeBytes, nil
 }
