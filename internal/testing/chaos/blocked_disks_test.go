@@ -51,3 +51,16 @@ func TestWriteFindsANewLeaderThroughDistantReplicas(t *testing.T) {
 	require.NoError(t, err)
 	client.MustRun("INSERT INTO orders SELECT generate_series(2, 80, 2)")
 }
+
+func TestBlockedDiskIsRefusedWithProductionSync(t *testing.T) {
+	for name := range stallDurations {
+		options := RunOptions{Directory: t.TempDir(), Faults: []string{"delay", name}, UsesProductionSync: true}
+		require.ErrorContains(t, options.normalize(), "--production-sync")
+	}
+}
+
+func TestOnlyWritesMayWaitForABlockedDisk(t *testing.T) {
+	require.NoError(t, (&Result{OutageFault: "block_disk", OutageSeconds: 12, ReadOutageSeconds: 2}).checkOutageLimit(3*time.Second))
+	require.ErrorContains(t, (&Result{OutageFault: "block_disk", OutageSeconds: 14}).checkOutageLimit(3*time.Second), "writes")
+	require.ErrorContains(t, (&Result{OutageFault: "block_disk", ReadOutageSeconds: 4}).checkOutageLimit(3*time.Second), "reads")
+}

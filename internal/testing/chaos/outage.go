@@ -26,6 +26,8 @@ const (
 	zoneDownDuration = 5 * time.Second
 	slowStoreDelay   = 400 * time.Millisecond
 	probeRangeCount  = 32
+	writeProbeSQL    = "UPDATE chaos_probes SET update_count = update_count + 1 WHERE gateway = $1"
+	readProbeSQL     = "SELECT update_count FROM chaos_probes WHERE gateway = $1"
 )
 
 // outageKind is a fault that leaves a healthy majority everywhere.
@@ -104,10 +106,11 @@ func (t *testbed) restartMetaWithoutZone(ctx context.Context) (fault, error) {
 	return zoneOutage, errors.Join(err, restart.end())
 }
 
-// serviceProbe updates a row in every group, again and again, through one gateway.
+// serviceProbe reads or updates a row in every group, again and again, through one gateway.
 type serviceProbe struct {
 	client *client
-	// lastStart is the history's time at which the last successful update began.
+	sql    string
+	// lastStart is the history's time at which the last successful statement began.
 	lastStart atomic.Int64
 	maxGap    time.Duration
 }
@@ -117,7 +120,7 @@ func (p *serviceProbe) run(ctx context.Context) {
 	for lastEnd := p.client.history.GetTime(); wait.Sleep(ctx, 10*time.Millisecond) == nil; {
 		start, err := p.client.history.GetTime(), p.client.connect(ctx)
 		if err == nil {
-			_, err = p.client.execute(ctx, "UPDATE chaos_probes SET update_count = update_count + 1 WHERE gateway = $1", int64(p.client.gateway))
+			_, err = p.client.execute(ctx, p.sql, int64(p.client.gateway))
 		}
 		if end := p.client.history.GetTime(); err == nil {
 			p.maxGap, lastEnd = max(p.maxGap, end-lastEnd), end
@@ -151,32 +154,53 @@ func (r *run) checkOutage(ctx context.Context, random *rand.Rand) error {
 		return err
 	}
 	var group sync.WaitGroup
-	probes := make([]serviceProbe, len(r.load.dsns))
-	for gateway := range probes {
-		probes[gateway].client = r.load.newClient(fmt.Sprint("probe-", gateway), gateway)
-		group.Go(func() { probes[gateway].run(ctx) })
+	var probes []*serviceProbe
+	for gateway := range r.load.dsns {
+		for _, sql := range []string{writeProbeSQL, readProbeSQL} {
+			probe := &serviceProbe{client: r.load.newClient(fmt.Sprint("probe-", len(probes)), gateway), sql: sql}
+			probes = append(probes, probe)
+			group.Go(func() { probe.run(ctx) })
+		}
 	}
 	kind := kinds[random.IntN(len(kinds))]
 	err := r.testbed.holdFault(ctx, kind, probes)
 	cancel()
 	group.Wait()
 	r.result.OutageFault = kind.name
-	for gateway := range probes {
-		r.result.OutageSeconds = max(r.result.OutageSeconds, probes[gateway].maxGap.Seconds())
+	for _, probe := range probes {
+		seconds := &r.result.OutageSeconds
+		if probe.sql == readProbeSQL {
+			seconds = &r.result.ReadOutageSeconds
+		}
+		*seconds = max(*seconds, probe.maxGap.Seconds())
 	}
-	if limit := r.options.MaxOutage + stallDurations[kind.name]; err == nil && r.options.MaxOutage > 0 && r.result.OutageSeconds > limit.Seconds() {
-		err = history.Violation{Promise: history.Progress, Description: fmt.Sprintf("%s alone interrupted the service for more than %s", kind.name, limit)}
+	if err != nil || r.options.MaxOutage == 0 {
+		return err
 	}
-	return err
+	return r.result.checkOutageLimit(r.options.MaxOutage)
 }
 
-func (t *testbed) holdFault(ctx context.Context, kind outageKind, probes []serviceProbe) error {
+// checkOutageLimit lets only writes wait for the detection of a blocked disk.
+func (r *Result) checkOutageLimit(limit time.Duration) error {
+	newViolation := func(statements string, limit time.Duration) error {
+		return history.Violation{Promise: history.Progress, Description: fmt.Sprintf("%s alone interrupted %s for more than %s", r.OutageFault, statements, limit)}
+	}
+	if writeLimit := limit + stallDurations[r.OutageFault]; r.OutageSeconds > writeLimit.Seconds() {
+		return newViolation("writes", writeLimit)
+	}
+	if r.ReadOutageSeconds > limit.Seconds() {
+		return newViolation("reads", limit)
+	}
+	return nil
+}
+
+func (t *testbed) holdFault(ctx context.Context, kind outageKind, probes []*serviceProbe) error {
 	waitForService := func() error {
 		start := t.history.GetTime()
 		return waitUntil(ctx, history.Progress, func() error {
-			for gateway := range probes {
-				if time.Duration(probes[gateway].lastStart.Load()) < start {
-					return fmt.Errorf("gateway %d does not serve under %s alone", gateway, kind.name)
+			for _, probe := range probes {
+				if time.Duration(probe.lastStart.Load()) < start {
+					return fmt.Errorf("gateway %d does not serve under %s alone", probe.client.gateway, kind.name)
 				}
 			}
 			return nil

@@ -24,6 +24,8 @@ type Result struct {
 	// OutageSeconds is the longest time without a successful write while only OutageFault was injected.
 	OutageSeconds float64 `json:"outage_seconds"`
 	OutageFault   string  `json:"outage_fault"`
+	// ReadOutageSeconds is the same for reads.
+	ReadOutageSeconds float64 `json:"read_outage_seconds"`
 	// ReformationFault is empty unless the last step of the run has re-formed its group.
 	ReformationFault string              `json:"reformation_fault"`
 	Violations       []history.Violation `json:"violations"`
@@ -105,7 +107,7 @@ func (r *Result) String() string {
 		verdict = r.ReformationFault + ": " + verdict
 	}
 	if r.OutageFault != "" {
-		verdict = fmt.Sprintf("%s alone cost %.2f s: %s", r.OutageFault, r.OutageSeconds, verdict)
+		verdict = fmt.Sprintf("%s alone cost %.2f s, and reads %.2f s: %s", r.OutageFault, r.OutageSeconds, r.ReadOutageSeconds, verdict)
 	}
 	transactionCount := r.Actions[advanceAction.name][history.Succeeded] + r.Actions[advanceLockedAction.name][history.Succeeded]
 	fmt.Fprintf(&text, "seed %d: %.0f s of load, %d pages, %d transactions, recovered in %.1f s: %s", r.Seed, r.LoadSeconds,

@@ -69,6 +69,9 @@ func (o *RunOptions) normalize() error {
 		if !slices.Contains(ListFaults(), name) {
 			return fmt.Errorf("unknown fault %q; expected some of %s", name, strings.Join(ListFaults(), ", "))
 		}
+		if !o.hasFault(name) {
+			return fmt.Errorf("fault %q cannot be combined with --production-sync, under which no disk blocks", name)
+		}
 	}
 	o.Duration = cmp.Or(o.Duration, 36*time.Second)
 	o.RecoveryTimeout = cmp.Or(o.RecoveryTimeout, 2*time.Minute)
