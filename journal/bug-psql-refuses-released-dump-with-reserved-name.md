@@ -1,8 +1,9 @@
 # psql did not load some dumps of d01c3c0
 
 - **Found by:** an independent reviewer of recent fixes (a model).
-- **Symptom:** A column `xmin`, or an enum named like a table, needed a setting. A table or sequence named like a system relation, such as `pg_class`, lost its rows or its value.
-- **Cause:** The names were refused so that PostgreSQL could load every dump. System relations had begun to precede `public`, and old dumps omit that schema.
-- **Fix:** The refusals and `ordex.allow_reserved_names` are removed, as are those of an owned sequence with another schema or owner. `ordex dump` names the objects that PostgreSQL will refuse. `COPY FROM`, `ALTER TABLE`, `CREATE INDEX`, `REFERENCES` and the sequence functions, which can only fail for a system relation, take the relation that it hides.
+- **Symptom:** A table or sequence named like a system relation, such as `pg_class`, lost its rows or its value. An owned sequence with another schema or owner was refused, as were a column `xmin` and an enum named like a table.
+- **Cause:** System relations had begun to precede `public`, and old dumps omit that schema. The rest was refused [so that PostgreSQL could load every dump](bug-postgres-refuses-dump.md).
+- **Fix:** `COPY FROM`, `ALTER TABLE`, `CREATE INDEX`, `REFERENCES` and the sequence functions, which can only fail for a system relation, take the relation that it hides. The owned sequences are accepted again, and `ordex dump` names the objects that PostgreSQL will refuse.
 - **Test:** `TestObjectsThatPostgresRefusesAreRestoredAndReported`, `TestOwnedSequenceKeepsItsSchemaAndOwner`, `TestRestoreOfUnqualifiedSystemRelationName`.
-- **Cost:** PostgreSQL refuses those objects, as it does from a dump of d01c3c0. No spelling gives them to both.
+- **Not fixed:** For the two names, psql needs `SET ordex.dump_mode = on`, which is an upgrade step and the error's hint. `ordex restore` needs nothing. A server cannot tell an old dump from a migration, since psql drops the header line.
+- **Failed attempt:** Accepting the names again, with a warning from `ordex dump`, let every new schema break the promise that PostgreSQL loads a dump.

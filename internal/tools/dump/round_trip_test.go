@@ -169,9 +169,10 @@ func TestRowThatAddedColumnEnlargedIsRestored(t *testing.T) {
 func TestObjectsThatPostgresRefusesAreRestoredAndReported(t *testing.T) {
 	dsn := sqltest.StartCluster(t).DSNs[0]
 	client := sqltest.Connect(t, dsn)
-	client.MustRun(`CREATE TABLE boxes (xmin int, id int); ALTER TABLE boxes RENAME id TO xmax; CREATE TYPE boxes AS ENUM ();
+	// Dump mode creates the names that earlier releases accepted.
+	client.MustRun(`SET ordex.dump_mode = on; CREATE TABLE boxes (xmin int, id int); ALTER TABLE boxes RENAME id TO xmax; CREATE TYPE boxes AS ENUM ();
 		CREATE VIEW corners AS SELECT 1 AS xmin, 'missing'::regclass::text; CREATE SCHEMA other; CREATE TYPE other.corners AS ENUM ();
-		CREATE SEQUENCE numbers OWNED BY boxes.xmin; ALTER SEQUENCE numbers SET SCHEMA other`)
+		RESET ordex.dump_mode; CREATE SEQUENCE numbers OWNED BY boxes.xmin; ALTER SEQUENCE numbers SET SCHEMA other`)
 	var log strings.Builder
 	defer slog.SetDefault(slog.Default())
 	slog.SetDefault(slog.New(slog.NewTextHandler(&log, nil)))
@@ -185,7 +186,23 @@ func TestObjectsThatPostgresRefusesAreRestoredAndReported(t *testing.T) {
 	require.Equal(t, dump, writeDump(t, dsn))
 
 	client.MustRun(dropStatements)
-	runPsql(t, dsn, headerLine+"CREATE TYPE boxes AS ENUM (); CREATE TABLE boxes (xmin int, ctid int);")
+	const releasedDump = "CREATE TYPE boxes AS ENUM ();\nCREATE TABLE boxes (xmin int, ctid int);\n"
+	runPsql(t, dsn, "SET ordex.dump_mode = on;\n"+headerLine+releasedDump)
+}
+
+func TestNewNamesThatPostgresRefusesAreRefused(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	client.MustRun("CREATE TABLE boxes (id int); CREATE TYPE status AS ENUM (); CREATE SEQUENCE numbers; CREATE TYPE numbers AS ENUM ()")
+	for _, statement := range []string{"CREATE TABLE bounds (xmin int)", "ALTER TABLE boxes ADD ctid int", "ALTER TABLE boxes RENAME id TO xmax"} {
+		client.Expect(statement, "ERROR 42701")
+	}
+	for _, statement := range []string{
+		"CREATE TYPE boxes AS ENUM ()", "CREATE TABLE status (id int)", "CREATE VIEW status AS SELECT 1", "ALTER TABLE boxes RENAME TO status",
+		"ALTER TYPE status RENAME TO boxes",
+	} {
+		client.Expect(statement, "ERROR 42710")
+	}
 }
 
 func listReportedObjects(log string) (objects []string) {

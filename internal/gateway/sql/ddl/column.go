@@ -32,6 +32,9 @@ func (s *statement) addColumn(table *catalog.Table, node *pg.ColumnDef) (constra
 	if _, isTaken := table.FindColumn(node.Colname); isTaken {
 		return nil, newDuplicateColumnError(table, node.Colname)
 	}
+	if err := s.checkColumnName(node.Colname); err != nil {
+		return nil, err
+	}
 	if len(table.Columns) >= catalog.MaxColumnCount {
 		return nil, sqlerror.Newf(pgerrcode.TooManyColumns, "tables can have at most %d columns", catalog.MaxColumnCount)
 	}

@@ -126,6 +126,9 @@ func (s *statement) newProperties(kind catalog.Kind, name *pg.RangeVar) (propert
 	if err == nil && s.schema.HasName(kind, catalog.JoinName(properties.Schema, name.Relname)) {
 		err = kind.NewDuplicateError(name.Relname)
 	}
+	if err == nil {
+		err = s.checkTypeNamespace(kind, properties.GetSchemaName(), name.Relname)
+	}
 	if err == nil && kind != catalog.KindRole {
 		err = s.assignOwnership(kind, &properties)
 	}

@@ -117,6 +117,9 @@ func (s *statement) renameColumn(table *catalog.Table, oldName, newName string) 
 	if _, isTaken := table.FindColumn(newName); isTaken {
 		return newDuplicateColumnError(table, newName)
 	}
+	if err := s.checkColumnName(newName); err != nil {
+		return err
+	}
 	next := table.Clone()
 	next.Columns[positions[0]].Name = newName
 	if err := rewriteColumnNames(table, next); err != nil {

@@ -1,0 +1,43 @@
+package ddl
+
+import (
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+var postgresSystemColumnNames = []string{"tableoid", "cmax", "xmax", "cmin", "xmin", "ctid"}
+
+// refuseReservedName returns the error for a name that would keep PostgreSQL from loading a dump. Earlier releases
+// accepted such names, so the load of a dump does too.
+func (s *statement) refuseReservedName(cause *sqlerror.Error) error {
+	if s.isSettingOn(catalog.DumpModeSetting) {
+		return nil
+	}
+	return cause.WithHint("Choose another name. To load an earlier dump that has this one, use 'ordex restore', or first set " + catalog.DumpModeSetting + " to on.")
+}
+
+func (s *statement) checkColumnName(name string) error {
+	if !slices.Contains(postgresSystemColumnNames, name) {
+		return nil
+	}
+	return s.refuseReservedName(sqlerror.Newf(pgerrcode.DuplicateColumn, `column name "%s" conflicts with a system column name`, name))
+}
+
+// checkTypeNamespace keeps an enum from sharing its name with a table or a view, as PostgreSQL's row types do.
+func (s *statement) checkTypeNamespace(kind catalog.Kind, schemaName, name string) error {
+	isTaken := hasRowType(kind) && s.schema.ResolveObject(catalog.KindType, schemaName, name) != nil
+	if kind == catalog.KindType {
+		relation, err := s.schema.ResolveRelation(schemaName, name)
+		isTaken = err == nil && hasRowType(relation.GetKind())
+	}
+	if !isTaken {
+		return nil
+	}
+	return s.refuseReservedName(catalog.KindType.NewDuplicateError(name))
+}
+
+func hasRowType(kind catalog.Kind) bool { return kind == catalog.KindTable || kind == catalog.KindView }
