@@ -24,6 +24,23 @@ A second series, on another such machine, has all fixes up to fcedc48:
 
 The median per core is 10% lower, but the ranges overlap, and PostgreSQL's median in those runs is 14% lower. These runs neither show nor exclude a cost of that size.
 
+Two further series include the fixes to memory, cancellation and blocked disks. The first used the same command, and also loaded the shop:
+
+| Commit | Goodput per core | p99, ms | Loaded rows/s, millions |
+| --- | --- | --- | --- |
+| d01c3c0 | 4,400; 3,010; 4,120 | 11.4; 84.6; 21.3 | 5.5; 4.9; 4.7 |
+| 79e8330 | 1,490; 0; 4,210 | 208; 343; 13.8 | 4.8; 4.9; 4.8 |
+
+Each figure is one sample of 2 s at the highest rate that had met the latency limits, and goodput counts only what meets them again. Two of the three
+samples of 79e8330 missed, for a reason that was not found. The second series therefore took three samples in each run, with `--repeats 3`:
+
+| Commit | Goodput per core, median of each run | Goodput, reads/s | p99 of all nine samples, ms | CPU µs per read at half of the saturating rate |
+| --- | --- | --- | --- | --- |
+| d01c3c0 | 4,150; 4,130; 4,550 | 37,600; 36,900; 39,000 | 12.7 to 160 | 248; 282; 246 |
+| f760856 | 3,880; 4,290; 4,690 | 31,900; 34,300; 40,800 | 10.4 to 28.5 | 269; 254; 240 |
+
+Here the CPU per read shows no cost. In two runs f760856 met the limits only up to 70% of its saturating rate, where d01c3c0 always reached 80%.
+
 ## From disk
 
 Not measured.
