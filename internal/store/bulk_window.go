@@ -12,14 +12,14 @@ import (
 )
 
 const (
-	// bulkWindowCost bounds the large commands of a group that are logged and not yet applied, since a small write waits
-	// for all of them. Commands below minWindowedCost do not count.
-	bulkWindowCost, minWindowedCost = 6 << 10, 256
-	resolveStepCost                 = 4 << 10
+	// A window bounds the large commands of a group that are logged and not yet applied, since a small write waits
+	// for all of them. Commands below minWindowedCost do not count, and none counts for more than initialWindowCost.
+	initialWindowCost, maxWindowCost, minWindowedCost = 6 << 10, 32 << 10, 256
+	resolveStepCost                                   = 4 << 10
 	// A key costs as much as bytesPerCost bytes. The keys of an import are not counted, but assumed to have importBytesPerCost.
 	bytesPerCost, importBytesPerCost = 512, 256
-	// After a command that took slowCommandTime, a second one in the window gains little, and doubles the wait of small writes.
-	slowCommandTime = 100 * time.Millisecond
+	// A window adapts so that commands take about targetCommandTime. A fixed one would limit the keys per round trip.
+	targetCommandTime = 200 * time.Millisecond
 	// A replica that is near its memory limit reports at least scarceMemoryPercent. Large commands then pause, so that it catches up.
 	scarceMemoryPercent      = 90
 	scarceMemoryPausePerCost = 40 * time.Microsecond
@@ -48,18 +48,21 @@ func estimateCost(command []byte) int64 {
 	case kind == mvcc.CommandImport:
 		cost = len(command) / importBytesPerCost
 	}
-	return int64(min(cost, bulkWindowCost))
+	return int64(min(cost, initialWindowCost))
 }
 
 // bulkWindow admits the large commands of one group in order of arrival.
 type bulkWindow struct {
-	// While isSlow, a command also takes the only unit of turn.
-	costs, turn *semaphore.Weighted
-	isSlow      atomic.Bool
+	// A command takes the part of shares that its cost has of costLimit. Only the holder of turn waits for
+	// shares, so that the others get the limit of their own time.
+	shares, turn            *semaphore.Weighted
+	costLimit, admittedCost atomic.Int64
 }
 
 func newBulkWindow() *bulkWindow {
-	return &bulkWindow{costs: semaphore.NewWeighted(bulkWindowCost), turn: semaphore.NewWeighted(1)}
+	w := &bulkWindow{shares: semaphore.NewWeighted(maxWindowCost), turn: semaphore.NewWeighted(1)}
+	w.costLimit.Store(initialWindowCost)
+	return w
 }
 
 // bulkWindowKey gives resolutions a window of their own. They free the disk space for which a prepare may wait in its window.
@@ -84,25 +87,28 @@ func (w *bulkWindow) admitCommand(ctx context.Context, command []byte, isMemoryS
 	if cost < minWindowedCost {
 		return func() {}, nil
 	}
-	if err := w.costs.Acquire(ctx, cost); err != nil {
+	if err := w.turn.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	var turnCount int64
-	if isMemoryScarce() || w.isSlow.Load() {
-		turnCount = 1
-		if err := w.turn.Acquire(ctx, turnCount); err != nil {
-			w.costs.Release(cost)
-			return nil, err
-		}
+	share := int64(maxWindowCost)
+	if !isMemoryScarce() {
+		share = min(cost*maxWindowCost/w.costLimit.Load(), maxWindowCost)
+	}
+	err = w.shares.Acquire(ctx, share)
+	w.turn.Release(1)
+	if err != nil {
+		return nil, err
 	}
 	// The pause is bounded, because the memory may belong to something that only a write releases.
 	if isMemoryScarce() {
 		time.Sleep(time.Duration(cost) * scarceMemoryPausePerCost)
 	}
-	startTime := time.Now()
+	startTime, precedingCost := time.Now(), w.admittedCost.Add(cost)
 	return func() {
-		w.isSlow.Store(time.Since(startTime) > slowCommandTime)
-		w.turn.Release(turnCount)
-		w.costs.Release(cost)
+		// This much work would have taken targetCommandTime. Concurrent updates may replace each other.
+		affordableCost := precedingCost * int64(targetCommandTime) / max(int64(time.Since(startTime)), 1)
+		w.costLimit.Store(max(min(affordableCost, w.costLimit.Load()+cost, maxWindowCost), minWindowedCost))
+		w.admittedCost.Add(-cost)
+		w.shares.Release(share)
 	}, nil
 }

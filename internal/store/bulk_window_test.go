@@ -41,14 +41,27 @@ func TestBulkWindowBoundsTheWorkBeforeASmallWrite(t *testing.T) {
 		window, large := newBulkWindow(), buildDeletion(storepb.TargetPrepareKeyCount)
 		require.Less(t, len(large), bulkWriteBytes)
 		require.True(t, hasManyWrites(findWrites(large[1:])))
-		require.Equal(t, 1, fillWindow(window, buildDeletion(100_000), false, 0))
+		require.Equal(t, 1, fillWindow(newBulkWindow(), buildDeletion(100_000), false, 0))
 		require.Equal(t, 2, fillWindow(window, large, false, time.Second))
 		require.Equal(t, 100, fillWindow(window, buildDeletion(10), true, 0))
 		require.Equal(t, 1, fillWindow(window, large, false, 0), "after a slow command")
-		require.Equal(t, 2, fillWindow(window, large, false, 0), "after a fast command")
+		require.Equal(t, 1, fillWindow(window, large, false, 0), "a fast command adds only its own cost")
+		require.Equal(t, 2, fillWindow(window, large, false, 0), "after fast commands")
 		startTime := time.Now()
 		require.Equal(t, 1, fillWindow(window, large, true, 0), "with scarce memory")
 		require.Greater(t, time.Since(startTime), storepb.TargetPrepareKeyCount*scarceMemoryPausePerCost)
+	})
+}
+
+func TestBulkWindowWidensOnlyWhileCommandsAreFast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		window, large := newBulkWindow(), buildDeletion(storepb.TargetPrepareKeyCount)
+		const roundTrip = 30 * time.Millisecond
+		for range 10 {
+			fillWindow(window, large, false, roundTrip)
+		}
+		require.Greater(t, fillWindow(window, large, false, 2*time.Second), 5)
+		require.Equal(t, 1, fillWindow(window, large, false, roundTrip))
 	})
 }
 
