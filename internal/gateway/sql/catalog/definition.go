@@ -46,6 +46,11 @@ func (t *Table) FormatDefinition() string {
 	return "CREATE TABLE " + formatShortName(t) + " (\n    " + strings.Join(elements, ",\n    ") + "\n)" + t.GetPrimaryIndex().formatOptions()
 }
 
+// HasConstraintName reports whether an index, a foreign key or a CHECK constraint of t has name.
+func (t *Table) HasConstraintName(name string) bool {
+	return t.FindIndex(name) != nil || t.FindForeignKey(name) != nil || t.FindCheck(name) != nil
+}
+
 // isRepeatedKey reports whether index is a constraint with the columns of an earlier one. CREATE TABLE of PostgreSQL would drop it.
 func (t *Table) isRepeatedKey(index *Index) bool {
 	indexes := t.ListVisibleIndexes()
@@ -70,7 +75,8 @@ func (t *Table) formatColumn(c *Column) string {
 	if c.Collation != "" {
 		definition += " COLLATE " + QuoteName(c.Collation)
 	}
-	if c.NotNullName != "" {
+	// PostgreSQL refuses a name that another constraint of the table has.
+	if c.NotNullName != "" && t.FindNotNullColumn(c.NotNullName) == c && !t.HasConstraintName(c.NotNullName) {
 		definition += " CONSTRAINT " + QuoteName(c.NotNullName)
 	}
 	if c.NotNull {

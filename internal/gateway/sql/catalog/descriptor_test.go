@@ -90,6 +90,16 @@ func TestDescriptorThatDoesNotLoadIsNotEncoded(t *testing.T) {
 	require.ErrorContains(t, err, "cannot be stored")
 }
 
+func TestDefinitionDoesNotRepeatConstraintName(t *testing.T) {
+	for _, name := range []string{"required", "order_pkey", "positive"} {
+		table := newTestTable(t)
+		for i := range table.Columns {
+			table.Columns[i].NotNull, table.Columns[i].NotNullName = true, name
+		}
+		require.Equal(t, 1, strings.Count(table.FormatDefinition(), "CONSTRAINT "+name), name)
+	}
+}
+
 func TestFormatDefinition(t *testing.T) {
 	table := newTestTable(t)
 	require.Equal(t, `CREATE TABLE "Order" (

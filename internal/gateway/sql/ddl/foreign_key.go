@@ -14,8 +14,7 @@ import (
 )
 
 func isConstraintNameTaken(table *catalog.Table, name string) bool {
-	return table.FindIndex(name) != nil || table.FindForeignKey(name) != nil ||
-		slices.ContainsFunc(table.Checks, func(check catalog.Check) bool { return check.Name == name })
+	return table.HasConstraintName(name)
 }
 
 // listColumnConstraints returns the constraints of a column, with DEFERRABLE and INITIALLY DEFERRED merged
