@@ -77,7 +77,7 @@ func NewSubscript(array, index Expr) (Expr, error) {
 	}
 	subscript := &function{name: subscriptName, result: array.Type().Element(),
 		evaluate: func(_ *Context, values arguments) (types.Datum, error) {
-			remaining := values[1].Int() - GetFirstSubscript(array) + 1
+			remaining := values[1].Int() - array.Type().GetFirstSubscript() + 1
 			for element := range values[0].Elements() {
 				remaining--
 				if remaining == 0 {
@@ -87,14 +87,6 @@ func NewSubscript(array, index Expr) (Expr, error) {
 			return types.Null, nil
 		}}
 	return subscript.newCall(array, index), nil
-}
-
-// GetFirstSubscript returns the subscript of the first element of array. A cast of a vector to an array keeps it.
-func GetFirstSubscript(array Expr) int64 {
-	if call, isCall := array.(*Call); isCall && (call.function.syntax == relabelSyntax || call.function.syntax == castSyntax) {
-		return GetFirstSubscript(call.Arguments[0])
-	}
-	return array.Type().GetFirstSubscript()
 }
 
 // CountElements returns the length of an array, and 0 for NULL.
@@ -107,17 +99,18 @@ func CountElements(array types.Datum) (count int64) {
 
 // NewSlice returns array[lower:upper]. A bound that is omitted is nil.
 func NewSlice(array, lower, upper Expr) (Expr, error) {
-	if !array.Type().IsArray || array.Type().IsVector {
+	if !array.Type().IsArray {
 		return nil, sqlerror.Newf(pgerrcode.DatatypeMismatch, "cannot slice type %s", array.Type())
 	}
 	newBound := func(value int64) Expr { return NewConstant(types.NewInt(value), types.Int4) }
-	bounds, err := castAll([]Expr{cmp.Or(lower, newBound(GetFirstSubscript(array))), cmp.Or(upper, newBound(math.MaxInt32))}, types.Int4, Assignment)
+	bounds, err := castAll([]Expr{cmp.Or(lower, newBound(array.Type().GetFirstSubscript())), cmp.Or(upper, newBound(math.MaxInt32))}, types.Int4, Assignment)
 	if err != nil {
 		return nil, err
 	}
-	slice := &function{name: sliceName, result: array.Type(), evaluate: func(_ *Context, values arguments) (types.Datum, error) {
+	// A slice starts at 1, also that of a vector.
+	slice := &function{name: sliceName, result: array.Type().Element().Array(), evaluate: func(_ *Context, values arguments) (types.Datum, error) {
 		var packed []byte
-		for position, element := range enumerateElements(values[0], GetFirstSubscript(array)) {
+		for position, element := range enumerateElements(values[0], array.Type().GetFirstSubscript()) {
 			if values[1].Int() <= position && position <= values[2].Int() {
 				packed = element.AppendPacked(packed)
 			}

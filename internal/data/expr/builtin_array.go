@@ -49,10 +49,10 @@ func newArrayCall(name string, operands []Expr) (Expr, error) {
 		return nil, newUndefinedFunctionError(name, operands)
 	}
 	overloads := registry{}
-	overloads.addArrayMeasures(elementType.Array(), GetFirstSubscript(operands[0]))
+	overloads.addArrayMeasures(elementType.Array(), operands[0].Type().GetFirstSubscript())
 	overloads.addArrayBuilders(elementType)
 	if elementType.CheckKeyType() == nil {
-		overloads.addArraySearches(elementType, GetFirstSubscript(operands[0]))
+		overloads.addArraySearches(elementType, operands[0].Type().GetFirstSubscript())
 		overloads.addArraySetOperators(elementType)
 	}
 	overload, operands, err := resolveFunction(name, overloads[name], operands)

@@ -45,6 +45,14 @@ func NewCast(operand Expr, target types.Type, castContext CastContext) (Expr, er
 	if source == target || target == types.Unknown {
 		return operand, nil
 	}
+	if castContext == Explicit && target.IsArray && source.GetFirstSubscript() < target.GetFirstSubscript() {
+		converted, err := NewCast(cast{}.newCall(operand, source.Base()), target, castContext)
+		if err != nil {
+			return nil, err
+		}
+		target.StartsAtZero = true
+		return cast{}.newCall(converted, target), nil
+	}
 	if source == types.Unknown && target.Base() == types.Interval && target != types.Interval {
 		// The modifier gives the unit of a bare number, as in interval '1' day, so the parser needs it.
 		text, err := assignType(operand, types.Text)

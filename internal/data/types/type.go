@@ -59,6 +59,8 @@ type shape struct {
 	IsArray bool
 	// IsVector marks an int2vector or oidvector of the catalogs: an array that starts at 0 and prints with spaces.
 	IsVector bool
+	// StartsAtZero marks the cast of a vector to an array, which keeps the vector's subscripts.
+	StartsAtZero bool
 }
 
 // The types without modifiers. Unknown is the type of a quoted literal, NULL or a parameter before
@@ -271,7 +273,7 @@ func (t Type) GetPrecisionAndScale() (precision, scale int) {
 
 // GetFirstSubscript returns the subscript of the first element of the array type t.
 func (t Type) GetFirstSubscript() int64 {
-	if t.IsVector {
+	if t.IsVector || t.StartsAtZero {
 		return 0
 	}
 	return 1

@@ -17,6 +17,11 @@ SELECT seqstart, seqincrement, seqmax FROM pg_sequence WHERE seqrelid = pg_get_s
 SELECT typname, typdelim, typdelim = ',', typtype = 'b'::"char", 'xy'::"char", typcategory, rngsubtype FROM pg_type t LEFT JOIN pg_range ON t.oid = rngtypid WHERE typname IN ('int4', '_text', 'uuid', 'date') ORDER BY 1
 SELECT relname FROM pg_statio_all_tables WHERE relid = (current_database() || '.public.book')::regclass
 SELECT array_lower(indkey::int2[], 1), (indkey::int2[])[0], (indkey::int2[])[0:0], (indkey::int2[])[:1], array_position(indkey, 2::int2), array_positions(indkey::int2[], 3::int2), generate_subscripts(indkey::int2[], 1) FROM pg_index WHERE indexrelid = 'book_by_y'::regclass
+SELECT keys[subscript], keys[0], (keys[0:1])[1], array_position(keys, 2::int2), first_keys FROM (SELECT indkey::int2[] AS keys, indkey[0:0] AS first_keys, generate_subscripts(indkey::int2[], 1) AS subscript FROM pg_index WHERE indexrelid = 'book_by_y'::regclass) i ORDER BY subscript
+CREATE VIEW index_keys AS SELECT indexrelid, indkey::int2[] AS keys FROM pg_index
+CREATE OR REPLACE VIEW index_keys AS SELECT indexrelid, indkey::int2[] AS keys FROM pg_index
+SELECT keys[0], (keys::int4[])[0], keys::text[] @> '{2}' FROM index_keys WHERE indexrelid = 'book_by_y'::regclass
+DROP VIEW index_keys
 COMMENT ON CONSTRAINT shelf_a_b_key ON shelf IS 'key'; COMMENT ON CONSTRAINT book_check ON book IS 'check'; COMMENT ON CONSTRAINT book_x_y_fkey ON book IS 'reference'
 SELECT conname, description, classoid = 'pg_constraint'::regclass, obj_description(c.oid, 'pg_constraint') FROM pg_constraint c JOIN pg_description ON objoid = c.oid WHERE conrelid IN ('book'::regclass, 'shelf'::regclass) ORDER BY 1
 SET client_min_messages = warning

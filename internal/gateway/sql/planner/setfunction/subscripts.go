@@ -13,7 +13,7 @@ func NewSubscripts(arguments []expr.Expr) (Function, error) {
 		return nil, NewCallError(pgerrcode.UndefinedFunction, "generate_subscripts", arguments, "does not exist")
 	}
 	arrayType := arguments[0].Type()
-	first := expr.GetFirstSubscript(arguments[0])
+	first := arrayType.GetFirstSubscript()
 	last, err := expr.NewStableCall("array_upper", types.Int4, []types.Type{arrayType.Base(), types.Int4}, arguments, func(values []types.Datum) (types.Datum, error) {
 		if values[1].IsNull() || values[1].Int() != 1 {
 			return types.Null, nil
