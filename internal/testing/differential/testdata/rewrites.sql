@@ -78,7 +78,16 @@ INSERT INTO rw_sizes VALUES (1, 1), (2, 2), (3, 3);
 ANALYZE rw_sizes;
 WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers) SELECT n, id FROM numbers JOIN rw_sizes ON size = n LIMIT 3;
 WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers) SELECT n, a.id FROM rw_sizes a, numbers, rw_sizes b WHERE a.size = n AND b.size = n LIMIT 3;
+WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers) SELECT n FROM rw_sizes, numbers WHERE id = 999 LIMIT 3;
+WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers) SELECT n FROM rw_sizes JOIN numbers ON n = size WHERE id = 2 LIMIT 1;
+WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers) SELECT n FROM rw_sizes JOIN numbers ON n = size WHERE size > 999 LIMIT 1;
+WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers) SELECT n FROM numbers WHERE EXISTS (SELECT FROM rw_sizes WHERE size > 999) LIMIT 1;
 DROP TABLE rw_sizes;
+
+-- A union of constant rows is a VALUES list.
+SELECT 1 AS id, 'a' AS label UNION ALL SELECT 2, NULL UNION ALL SELECT 2, NULL;
+SELECT 1 UNION SELECT 1 UNION SELECT NULL UNION SELECT 3 ORDER BY 1 LIMIT 2;
+SELECT 1 UNION ALL SELECT 2 WHERE false UNION ALL (SELECT 3 LIMIT 0) UNION ALL SELECT 4 HAVING false;
 
 -- A volatile expression is evaluated once for each row of its query.
 CREATE SEQUENCE rw_numbers;

@@ -122,7 +122,7 @@ func (o *optimizer) planQuery(query *logical.Query, usage usage) (*queryPlan, er
 
 // listCandidates returns plans of query and of its rewrites, the cheapest first.
 func (o *optimizer) listCandidates(query *logical.Query, usage usage) ([]*queryPlan, error) {
-	candidates, err := o.searchJoins(query, usage)
+	candidates, err := o.searchJoins(o.guardEndlessJoin(query), usage)
 	if err != nil {
 		return nil, err
 	}
