@@ -13,6 +13,9 @@ type depthEstimator struct {
 	outer []nestingLevel
 }
 
+// messagesPerLevel is the height that an operator or a join adds to the tree. A set operation adds only one message.
+const messagesPerLevel = 2
+
 type nestingLevel struct {
 	// operatorCount and childHeight describe the current operand of a list, AND or OR.
 	operatorCount, childHeight int32
@@ -20,7 +23,7 @@ type nestingLevel struct {
 	operandHeight int32
 	// innerHeight is the height of the highest closed level inside this one.
 	innerHeight int32
-	// chainLength counts joins and set operations, which nest across operands.
+	// chainLength counts joins and set operations, which nest across operands, in messages of the tree.
 	chainLength int32
 	isCase      bool
 	// isInBetween is set from BETWEEN to its AND, which does not end the operand.
@@ -30,7 +33,7 @@ type nestingLevel struct {
 func (d *depthEstimator) reset() depthEstimator { return depthEstimator{outer: d.outer[:0]} }
 
 func (l *nestingLevel) getHeight() int32 {
-	return l.chainLength + max(l.operandHeight, l.operatorCount+l.childHeight)
+	return (l.chainLength+1)/messagesPerLevel + max(l.operandHeight, l.operatorCount+l.childHeight)
 }
 
 func (d *depthEstimator) getHeight() int { return len(d.outer) + int(d.level.getHeight()) }
@@ -89,7 +92,7 @@ func (d *depthEstimator) applyKeyword(word []byte) {
 			d.closeLevel()
 		}
 	case "join":
-		d.level.chainLength++
+		d.level.chainLength += messagesPerLevel
 	case "union", "intersect", "except":
 		d.closeCases()
 		d.level.chainLength++

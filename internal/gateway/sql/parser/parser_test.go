@@ -91,6 +91,7 @@ func TestLongFlatStatementsAreAccepted(t *testing.T) {
 		"SELECT 1" + strings.Repeat(" + 1", MaxDepth-10),
 		strings.Repeat("SELECT 1 UNION SELECT 2;", 2000),
 		"SELECT 1" + strings.Repeat(" AS case, 1", 1500),
+		"SELECT 1" + strings.Repeat(" UNION ALL SELECT 1", 1664),
 		"SELECT FROM t" + strings.Repeat(" JOIN t ON a = b", MaxDepth-10),
 	} {
 		_, err := Parse(text)

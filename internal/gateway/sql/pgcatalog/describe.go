@@ -21,9 +21,11 @@ type attribute struct {
 
 func listAttributes(objects []object) (attributes []attribute) {
 	for _, o := range objects {
-		for i, position := range o.listPositions() {
-			number := i + 1
-			if o.index == nil {
+		positions, number := o.listPositions(), 0
+		attributes = slices.Grow(attributes, len(positions))
+		for i, position := range positions {
+			// GetColumnNumber takes linear time, and only a hidden column breaks the sequence.
+			if number++; o.index == nil && (i == 0 || position != positions[i-1]+1) {
 				number = o.table.GetColumnNumber(position)
 			}
 			attributes = append(attributes, attribute{o, number, o.table.GetIndexedColumn(position)})

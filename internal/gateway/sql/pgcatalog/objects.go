@@ -105,6 +105,8 @@ type Objects struct {
 	IsInStoredText bool
 	// hasISOIntervals is the IntervalStyle of the session that scans a relation.
 	hasISOIntervals bool
+	// columnNumber, unless it is 0, is that of the only attribute that the scan needs.
+	columnNumber int64
 }
 
 type relationIndex struct {

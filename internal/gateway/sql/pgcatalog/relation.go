@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -184,7 +185,11 @@ func newTableRelation[T any](columns string, list func(*numberedTable) []T, desc
 func newDependentTableRelation[T any](columns string, list func(*numberedTable) []T, describe func(*Objects, T) row) *Relation {
 	relation := &Relation{Columns: parseColumns(columns)}
 	relation.listTableRows = func(objects *Objects, table *numberedTable) (rows []row) {
-		for _, element := range list(table) {
+		elements := list(table)
+		if attributes, isAttributeList := any(&elements).(*[]attribute); isAttributeList && objects.columnNumber != 0 {
+			*attributes = slices.DeleteFunc(*attributes, func(a attribute) bool { return int64(a.number) != objects.columnNumber })
+		}
+		for _, element := range elements {
 			rows = append(rows, relation.setProperties(describe(objects, element), objects.catalog, table.entry))
 		}
 		return rows

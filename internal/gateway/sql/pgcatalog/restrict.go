@@ -67,16 +67,27 @@ func restrictScan(step plan.Step, following []plan.Step) *plan.Generate {
 		return nil
 	}
 	scan, isScan := generate.Generator.(*Scan)
-	for i := 0; isScan && i < len(following) && isRowwise(following[i]); i++ {
+	if !isScan {
+		return nil
+	}
+	restricted := *scan
+	if restricted.key = scan.findFilterValue(following, scan.findKey); restricted.key == nil {
+		return nil
+	}
+	restricted.columnNumber = scan.findFilterValue(following, scan.findColumnNumber)
+	return &plan.Generate{Generator: &restricted, Slots: generate.Slots}
+}
+
+// findFilterValue returns the first result of findValue for a condition in following that can be evaluated before s, or nil.
+func (s *Scan) findFilterValue(following []plan.Step, findValue func(expr.Expr) expr.Expr) expr.Expr {
+	for i := 0; i < len(following) && isRowwise(following[i]); i++ {
 		filter, isFilter := following[i].(*plan.Filter)
 		if !isFilter {
 			continue
 		}
 		for _, condition := range expr.SplitConjunction(filter.Predicate) {
-			if key := scan.findKey(condition); key != nil && !readsOutputOf(key, scan, following[:i]) {
-				restricted := *scan
-				restricted.key = key
-				return &plan.Generate{Generator: &restricted, Slots: generate.Slots}
+			if value := findValue(condition); value != nil && !readsOutputOf(value, s, following[:i]) {
+				return value
 			}
 		}
 	}
@@ -98,6 +109,17 @@ func (s *Scan) EstimateRowCount(conditions []expr.Expr) float64 {
 
 // findKey returns the value to which condition equates a key column, or nil.
 func (s *Scan) findKey(condition expr.Expr) expr.Expr {
+	isKey := func(column Column) bool { return column.isKey }
+	return s.findEqualValue(condition, isKey, types.OID, types.Int4, types.Int8, types.Text, types.Varchar, types.Name)
+}
+
+// findColumnNumber returns the value to which condition equates the column number of an attribute, or nil.
+func (s *Scan) findColumnNumber(condition expr.Expr) expr.Expr {
+	isNumber := func(column Column) bool { return column.Name == "attnum" || column.Name == "adnum" }
+	return s.findEqualValue(condition, isNumber, types.Int2, types.Int4, types.Int8)
+}
+
+func (s *Scan) findEqualValue(condition expr.Expr, matches func(Column) bool, valueTypes ...types.Type) expr.Expr {
 	comparison, isComparison := condition.(*expr.Comparison)
 	if !isComparison || comparison.Operator != expr.Equal {
 		return nil
@@ -105,11 +127,10 @@ func (s *Scan) findKey(condition expr.Expr) expr.Expr {
 	operands := comparison.Operands()
 	for i, operand := range operands {
 		column, isColumn := operand.(*expr.Column)
-		if !isColumn || !slices.Contains(s.Slots, column.Slot) || !s.Relation.Columns[slices.Index(s.Slots, column.Slot)].isKey {
+		if !isColumn || !slices.Contains(s.Slots, column.Slot) || !matches(s.Relation.Columns[slices.Index(s.Slots, column.Slot)]) {
 			continue
 		}
-		switch value := operands[1-i]; value.Type().Base() {
-		case types.OID, types.Int4, types.Int8, types.Text, types.Varchar, types.Name:
+		if value := operands[1-i]; slices.Contains(valueTypes, value.Type().Base()) {
 			return value
 		}
 	}

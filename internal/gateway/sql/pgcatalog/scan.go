@@ -14,6 +14,8 @@ type Scan struct {
 	Objects *Objects
 	// key, unless it is nil, is an OID or a name. Rows about other tables may be left out.
 	key expr.Expr
+	// columnNumber, unless it is nil, lets rows about other columns be left out.
+	columnNumber expr.Expr
 }
 
 // Start implements plan.Generator.
@@ -39,6 +41,12 @@ func (s *Scan) startRows(ctx *expr.Context, input []types.Datum) (rowIterator, e
 	tables, err := s.listTables(ctx, input)
 	objects := *s.Objects
 	objects.hasISOIntervals = ctx.HasISOIntervals
+	if s.columnNumber != nil && err == nil {
+		var number types.Datum
+		if number, err = s.columnNumber.Eval(ctx, input); !number.IsNull() {
+			objects.columnNumber = number.Int()
+		}
+	}
 	var rows []row
 	return func() (next row) {
 		for len(rows) == 0 && len(tables) > 0 {
@@ -73,7 +81,7 @@ func (s *Scan) listTables(ctx *expr.Context, input []types.Datum) ([]*numberedTa
 }
 
 // GetInputSlots implements plan.Generator.
-func (s *Scan) GetInputSlots() []int { return listSlots(s.key) }
+func (s *Scan) GetInputSlots() []int { return append(listSlots(s.key), listSlots(s.columnNumber)...) }
 
 func (s *Scan) String() string {
 	if s.key == nil {

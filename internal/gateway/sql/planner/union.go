@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
 
@@ -61,7 +62,11 @@ func (b *binder) combineBranches(node *pg.SelectStmt, branches []logical.Branch,
 	if node.Op != pg.SetOperation_SETOP_UNION {
 		return b.compareBranches(node, branches, names)
 	}
-	union, columns, err := b.buildUnion(branches, names)
+	build := b.buildUnion
+	if !slices.ContainsFunc(branches, func(branch logical.Branch) bool { return getConstantRow(branch) == nil }) {
+		build = b.buildConstantUnion
+	}
+	union, columns, err := build(branches, names)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -111,6 +116,46 @@ func (b *binder) unifyLastBranch(branches []logical.Branch, targets []target) er
 		}
 	}
 	return nil
+}
+
+// getConstantRow returns the select list of branch, if that has only constants and parameters and gives one row. Otherwise it is nil.
+func getConstantRow(branch logical.Branch) (row []expr.Expr) {
+	query := branch.Query
+	if len(query.Relations)+len(query.Conditions) > 0 || query.IsGrouped || query.HasLimit() || query.IsVolatile() {
+		return nil
+	}
+	for _, output := range branch.Outputs {
+		for _, definition := range query.Definitions {
+			if column, isColumn := output.(*expr.Column); isColumn && column.Slot == definition.Slot {
+				output = definition.Value
+			}
+		}
+		switch output.(type) {
+		case *expr.Constant, *expr.Parameter:
+			row = append(row, output)
+		default:
+			return nil
+		}
+	}
+	return row
+}
+
+// buildConstantUnion makes one VALUES list of constant rows, which needs no plan for each. JDBC sends one for each result column.
+func (b *binder) buildConstantUnion(branches []logical.Branch, names []string) (*logical.Query, []*expr.Column, error) {
+	values := &plan.Values{}
+	for _, branch := range branches {
+		values.Rows = append(values.Rows, getConstantRow(branch))
+	}
+	var columns []*expr.Column
+	for i, name := range names {
+		var cells []expr.Expr
+		for _, row := range values.Rows {
+			cells = append(cells, row[i])
+		}
+		column := b.slots.Add(name, getCommonType(cells))
+		columns, values.Slots = append(columns, column), append(values.Slots, column.Slot)
+	}
+	return &logical.Query{Relations: []*logical.Relation{{Values: values}}}, columns, nil
 }
 
 // buildUnion joins branches in a balanced tree, since the time to plan one grows with the cube of its depth.

@@ -47,4 +47,7 @@ func testCatalogLookups(t *testing.T, client, _ *sqltest.Client) {
 	plan := client.MustRun(`EXPLAIN ANALYZE SELECT attname, (SELECT adbin FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum)
 		FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE relname = 'described'`)
 	require.Len(t, regexp.MustCompile(`Function Scan: pg_\w+ for .*\(rows=[123]\b`).FindAllString(plan, -1), 3, plan)
+	plan = client.MustRun("EXPLAIN ANALYZE SELECT attname FROM pg_attribute WHERE attrelid = 'described'::regclass AND attnum = 2")
+	require.Regexp(t, `Function Scan: pg_attribute for .*\(rows=1\b`, plan)
+	require.Contains(t, client.MustRun("EXPLAIN SELECT 1, 1 UNION ALL SELECT 1, 2 UNION ALL SELECT 1, 3"), "Values: 3 rows")
 }
