@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
@@ -75,8 +77,19 @@ func (c mutableCheck) writeValidation(ctx context.Context, connection *pgx.Conn,
 // isCheckFailure reports whether err comes from the condition of a constraint, as opposed to the state of the server.
 func isCheckFailure(err error) bool {
 	code := sqlclient.GetSQLState(err)
-	return code == pgerrcode.CheckViolation || code == pgerrcode.InvalidSchemaName ||
-		pgerrcode.IsDataException(code) || pgerrcode.IsSyntaxErrororAccessRuleViolation(code)
+	// A function can raise almost any code, so the list has the classes of connections, transactions, resources and faults.
+	serverPrefixes := []string{"08", "25", "40", "53", "57", "58", "72", "XX", pgerrcode.LockNotAvailable, pgerrcode.ObjectInUse}
+	return code != "" && !slices.ContainsFunc(serverPrefixes, func(prefix string) bool { return strings.HasPrefix(code, prefix) })
+}
+
+// isUnboundCheck reports whether err, the result of node, comes from a CHECK that casts to an enum of which its table has no
+// column. d01c3c0 could drop the last such column, and then refused all writes to the table. A comment on the
+// constraint fails with the same code as its addition.
+func isUnboundCheck(node *pg.Node, err error) bool {
+	commands := node.GetAlterTableStmt().GetCmds()
+	isAddition := len(commands) == 1 && commands[0].GetAlterTableCmd().GetDef().GetConstraint().GetContype() == pg.ConstrType_CONSTR_CHECK
+	return sqlclient.GetSQLState(err) == pgerrcode.UndefinedObject &&
+		(isAddition || node.GetCommentStmt().GetObjtype() == pg.ObjectType_OBJECT_TABCONSTRAINT)
 }
 
 func isValidation(node *pg.Node) bool {

@@ -17,7 +17,11 @@ func TestOwnedSequenceKeepsItsSchemaAndOwner(t *testing.T) {
 		ALTER TABLE orders OWNER TO shop; CREATE SEQUENCE codes START 7 OWNED BY orders.id; ALTER SEQUENCE numbers SET SCHEMA archive`)
 	dumpAndRestore(t, dsn, "DROP TABLE orders")
 	client.Expect("SELECT schemaname, sequencename, sequenceowner FROM pg_sequences ORDER BY 1", "archive|numbers|shop\npublic|codes|ordex")
-	client.Expect("DROP TABLE orders; SELECT count(*) FROM pg_sequences", "DROP TABLE\n0")
+	client.MustRun("ALTER TABLE orders SET SCHEMA archive")
+	client.Expect("SELECT schemaname, sequencename FROM pg_sequences ORDER BY 2; SELECT nextval('archive.numbers')", "archive|codes\narchive|numbers\n1")
+	dumpAndRestore(t, dsn, "DROP TABLE archive.orders")
+	client.Expect("SELECT nextval('archive.numbers'), nextval('archive.codes')", "2|7")
+	client.Expect("DROP TABLE archive.orders; SELECT count(*) FROM pg_sequences", "DROP TABLE\n0")
 }
 
 func TestDumpIsRestoredWithoutOriginalPublicSchema(t *testing.T) {

@@ -87,8 +87,8 @@ func Restore(ctx context.Context, dsn string, source io.Reader, connectionCount 
 	return r.rowCount.Load(), nil
 }
 
-// keepClockLiterals makes a literal such as 'now' advance in the definitions of connection, since only a release in which
-// it did so dumps one. Its gateways do so without the setting, and PostgreSQL accepts it without an effect.
+// keepClockLiterals makes a time literal follow the clock and the zone in the definitions of connection, since only one that
+// did so is dumped unresolved. Gateways of d01c3c0 do so without the setting, and PostgreSQL accepts it without an effect.
 func keepClockLiterals(ctx context.Context, connection *pgconn.PgConn) error {
 	err := connection.Exec(ctx, "SET "+catalog.KeepClockLiteralsSetting+" = on").Close()
 	if sqlclient.GetSQLState(err) == pgerrcode.UndefinedObject {
@@ -189,7 +189,10 @@ func (r *restorer) runStatement(ctx context.Context, statement string) error {
 		}
 		slog.Warn("a row does not pass a CHECK at this time and in this session, so it stays NOT VALID", "statement", strings.TrimSpace(statement), "error", err)
 	default:
-		return r.executeStatement(ctx, qualifyTargets(statement, node), node)
+		if err = r.executeStatement(ctx, qualifyTargets(statement, node), node); !isUnboundCheck(node, err) {
+			return err
+		}
+		slog.Warn("skipped a CHECK that casts to an enum of which its table has no column", "statement", strings.TrimSpace(statement), "error", err)
 	}
 	return nil
 }

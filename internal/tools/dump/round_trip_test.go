@@ -273,3 +273,18 @@ func TestUnusualDefinitionsAreRestored(t *testing.T) {
 	client.Expect(query, expected)
 	client.MustRun("SET ROLE application; INSERT INTO items DEFAULT VALUES")
 }
+
+func TestViewThatReadsViewNamingItIsRestored(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	client.MustRun(`CREATE VIEW report AS SELECT ''::text AS name; CREATE VIEW labels AS SELECT 'report'::regclass::text AS name;
+		CREATE VIEW outer_labels AS TABLE labels; CREATE VIEW reader AS SELECT 'report'::regclass::text AS name FROM labels, (TABLE report) r`)
+	client.Expect("CREATE OR REPLACE VIEW report AS TABLE reader", "ERROR 42P17")
+	client.Expect("DROP VIEW reader", "DROP VIEW")
+	client.Expect("DROP VIEW report", "ERROR 2BP01")
+	client.Expect("CREATE OR REPLACE VIEW report AS TABLE outer_labels", "CREATE VIEW")
+	client.Expect("TABLE report", "report")
+	dumpAndRestore(t, dsn, "DROP VIEW labels CASCADE")
+	client.Expect("TABLE report", "report")
+}

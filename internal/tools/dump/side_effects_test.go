@@ -90,3 +90,27 @@ func TestLoadLeavesNoModeInSession(t *testing.T) {
 	client.MustRun("SET ordex.dump_mode = on; CREATE ROLE reader; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO reader; CREATE TABLE later (id int)")
 	client.Expect("SELECT has_table_privilege('reader', 'later', 'SELECT')", "t")
 }
+
+func TestCheckThatNeedsSessionStateDoesNotFailDump(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	client.MustRun("CREATE TABLE tickets (id serial CHECK (id <= lastval())); INSERT INTO tickets DEFAULT VALUES")
+	dumpAndRestore(t, dsn, "DROP TABLE tickets")
+	client.Expect("TABLE tickets; SELECT conname, convalidated FROM pg_constraint WHERE contype = 'c'", "1\ntickets_id_check|f")
+}
+
+func TestLegacyLiteralWithoutZoneFollowsSessionAfterRestore(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	// The setting stores the constraint of events as d01c3c0 did.
+	client.MustRun(`ALTER DATABASE ordex SET TimeZone = 'America/New_York'; SET TimeZone = 'UTC';
+		CREATE TABLE resolved (at timestamptz CHECK (at >= '2020-01-01')); SET ordex.keep_clock_literals = on;
+		CREATE TABLE events (at timestamptz CHECK (at >= '2020-01-01')); INSERT INTO events VALUES ('2020-01-01 02:00')`)
+	dumpAndRestore(t, dsn, "DROP TABLE events, resolved")
+	client.Expect("UPDATE events SET at = at", "UPDATE 1")
+	client.MustRun("SET TimeZone = 'America/New_York'")
+	client.Expect("UPDATE events SET at = at", "ERROR 23514")
+	client.Expect("INSERT INTO resolved VALUES ('2020-01-01 02:00+00')", "INSERT 0 1")
+}

@@ -1,6 +1,7 @@
 package catalog
 
-// KeepClockLiteralsSetting names the setting under which a new default, CHECK or view stores a literal such as 'now' unresolved.
+// KeepClockLiteralsSetting names the setting under which a new default, CHECK or view stores a literal such as 'now',
+// or one without a time zone, unresolved.
 const KeepClockLiteralsSetting = "ordex.keep_clock_literals"
 
 // TextUpdater rewrites the stored SQL that would mean something else in a new definition. That takes the binder, which

@@ -12,7 +12,9 @@ import (
 	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
 func (s *statement) createView(node *pg.ViewStmt) error {
@@ -85,6 +87,9 @@ func (s *statement) replaceView(name *pg.RangeVar, view *catalog.View, dependenc
 	// Without its dependency, a regclass literal is looked up at each use.
 	dependencies = slices.DeleteFunc(dependencies, func(dependency catalog.Dependency) bool { return dependency.IsLiteral && closesCycle(dependency) })
 	if slices.ContainsFunc(dependencies, closesCycle) {
+		s.removeLiteralDependencies(dependencies, closesCycle)
+	}
+	if slices.ContainsFunc(dependencies, closesCycle) {
 		return sqlerror.Newf(pgerrcode.InvalidObjectDefinition, `view "%s" would depend on itself`, previous.Name)
 	}
 	// In two steps, every dependency counts as new, since the view may now read other columns.
@@ -95,6 +100,43 @@ func (s *statement) replaceView(name *pg.RangeVar, view *catalog.View, dependenc
 	next.View, next.Dependencies = view, dependencies
 	s.replaceObject(emptied, next)
 	return nil
+}
+
+// removeLiteralDependencies removes the selected dependencies of regclass literals from the views that roots lead to.
+func (s *statement) removeLiteralDependencies(roots []catalog.Dependency, isSelected func(catalog.Dependency) bool) {
+	// The search marks all that roots lead to, since no entry has the ID 0.
+	isReachable := map[uint32]bool{}
+	s.reachesEntry(&catalog.Object{Dependencies: roots}, 0, isReachable)
+	for _, view := range s.schema.ListObjects(catalog.KindView) {
+		if !isReachable[view.ID] {
+			continue
+		}
+		kept := slices.DeleteFunc(slices.Clone(view.Dependencies), func(dependency catalog.Dependency) bool {
+			// After a rename, only the dependency resolves the literal.
+			return isSelected(dependency) && dependency.Name == catalog.FormatName(s.schema.GetEntry(dependency.ID)) && !readsRelation(view, dependency.ID)
+		})
+		if len(kept) < len(view.Dependencies) {
+			next := view.Clone()
+			next.Dependencies = kept
+			s.replaceObject(view, next)
+		}
+	}
+}
+
+// readsRelation reports whether the query of view has the relation with the ID in a FROM clause.
+func readsRelation(view *catalog.Object, id uint32) (isFound bool) {
+	query, err := parser.ParseQuery(view.View.Query)
+	if err != nil {
+		return true
+	}
+	syntaxtree.Walk(query, func(node *pg.Node) bool {
+		if name := node.GetRangeVar(); name != nil {
+			dependency := catalog.FindDependency(view.Dependencies, catalog.FormatQualifiedName(name.Schemaname, name.Relname))
+			isFound = isFound || dependency != nil && dependency.ID == id
+		}
+		return !isFound
+	})
+	return isFound
 }
 
 // reachesEntry reports whether entry refers to the one with the ID, directly or not.

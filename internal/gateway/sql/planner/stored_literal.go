@@ -37,7 +37,7 @@ func newLiteralSelector(ctx *expr.Context) func(literal types.Datum, target type
 		setting, _ = ctx.Session.GetSetting(catalog.KeepClockLiteralsSetting) // The setting is built in.
 	}
 	return func(literal types.Datum, target types.Type) bool {
-		return expr.DependsOnSession(literal, target) && (setting != "on" || !clockWordPattern.MatchString(literal.Text()))
+		return setting != "on" && expr.DependsOnSession(literal, target)
 	}
 }
 

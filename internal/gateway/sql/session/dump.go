@@ -45,11 +45,7 @@ func (p *portal) listMutableChecks([]types.Datum) (rows [][]string, err error) {
 		return nil, err
 	}
 	for _, table := range schema.ListTables() {
-		compiled, err := mutation.Compile(table)
-		if err != nil {
-			return nil, err
-		}
-		names := compiled.ListMutableChecks()
+		names := listSeparateCheckNames(table)
 		if len(names) == 0 {
 			continue
 		}
@@ -60,4 +56,16 @@ func (p *portal) listMutableChecks([]types.Datum) (rows [][]string, err error) {
 		}
 	}
 	return rows, nil
+}
+
+// listSeparateCheckNames includes the constraints that d01c3c0 left unbindable, so that the table loads without them.
+func listSeparateCheckNames(table *catalog.Table) (names []string) {
+	for _, check := range table.Checks {
+		reduced := *table
+		reduced.Checks = []catalog.Check{check}
+		if compiled, err := mutation.Compile(&reduced); err != nil || len(compiled.ListMutableChecks()) > 0 {
+			names = append(names, check.Name)
+		}
+	}
+	return names
 }
