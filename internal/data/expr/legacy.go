@@ -1,9 +1,6 @@
 package expr
 
-import (
-	"slices"
-	"strings"
-)
+import "strings"
 
 // LegacyRules is a set of functions that give the results of cluster version 2 in place of PostgreSQL's. They differ for
 // rare arguments, but the keys of stored indexes and the validity of stored rows depend on them.
@@ -66,27 +63,4 @@ func GetRule(node Expr) (rule LegacyRules, isLegacy bool) {
 		}
 	}
 	return NoLegacyRules, false
-}
-
-// AnyColumn is the position that stands for every column in FindLegacyRules.
-const AnyColumn = -1
-
-// FindLegacyRules returns the rules that s applies to values that derive from the column at position.
-func (s Stored) FindLegacyRules(position int) (rules LegacyRules) {
-	for _, operand := range s.Operands {
-		rules |= operand.FindLegacyRules(position)
-	}
-	rule := FindRule(s.Name, len(s.Operands))
-	if s.Kind == "like" && s.Flag {
-		rule = legacyLike
-	}
-	if rule&^rules != 0 && !s.IsRevised && s.readsColumn(position) {
-		rules |= rule
-	}
-	return rules
-}
-
-func (s Stored) readsColumn(position int) bool {
-	return s.Kind == "column" && (s.Position == position || position == AnyColumn) ||
-		slices.ContainsFunc(s.Operands, func(operand Stored) bool { return operand.readsColumn(position) })
 }

@@ -56,6 +56,8 @@ type contents struct {
 	// references has the foreign keys by the full names of both their tables.
 	references  map[string][]*Reference
 	searchPaths searchPathCache
+	// functionVariants is the union of those of the tables.
+	functionVariants functionVariants
 }
 
 // New returns a catalog of tables, whose layouts are built, and objects. Its search path is the schema "public".
@@ -92,6 +94,11 @@ func (c *Catalog) WithEntry(version uint64, id uint32, entry Entry) *Catalog {
 // complete follows the last add. tables has at least those with foreign keys.
 func (c *Catalog) complete(tables []*Table) *Catalog {
 	c.collectReferences(tables)
+	for _, entry := range c.byID {
+		if table, isTable := entry.(*Table); isTable {
+			c.functionVariants |= table.functionVariants
+		}
+	}
 	c.SearchPath = c.filterSearchPath([]string{PublicSchemaName}, "")
 	return c
 }

@@ -114,7 +114,7 @@ func (t *Table) BuildLayouts() {
 		}
 	}
 	primary := t.GetPrimaryIndex()
-	t.ComputedColumns = nil
+	t.ComputedColumns, t.functionVariants = nil, t.findFunctionVariants()
 	for _, index := range t.Indexes {
 		layout := &encoding.IndexLayout{IndexID: index.ID, IsUnique: index.Unique, BucketCount: index.BucketCount}
 		layout.Computation = t.addComputation(index)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -36,34 +37,70 @@ func FormatLegacyDefinitions(value string) string {
 // table. That of a default has only the name of its column.
 func FormatDefinitionKey(names ...string) string { return strconv.Quote(strings.Join(names, ".")) }
 
-// DependsOnRules reports whether root can mean something else in a legacy definition.
-func DependsOnRules(root *pg.Node) (isFound bool) {
+// getCallName returns the name of the function or operator that node applies, or "".
+func getCallName(node *pg.Node) string {
+	names := slices.Concat(node.GetFuncCall().GetFuncname(), node.GetAExpr().GetName(), node.GetSubLink().GetOperName())
+	if len(names) == 0 {
+		return ""
+	}
+	return names[len(names)-1].GetString_().GetSval()
+}
+
+// HasVersionedCall reports whether root calls a function or operator that has a legacy variant.
+func HasVersionedCall(root *pg.Node) (isFound bool) {
 	syntaxtree.Walk(root, func(node *pg.Node) bool {
-		if names := slices.Concat(node.GetFuncCall().GetFuncname(), node.GetAExpr().GetName(), node.GetSubLink().GetOperName()); len(names) > 0 {
-			name := names[len(names)-1].GetString_().GetSval()
-			isFound = isFound || expr.FindRule(name, len(node.GetFuncCall().GetArgs())) != expr.NoLegacyRules || name == "timezone"
-		}
-		isFound = isFound || node.GetJsonObjectConstructor() != nil || node.GetJsonArrayConstructor() != nil ||
-			node.GetSubLink().GetSubLinkType() == pg.SubLinkType_ARRAY_SUBLINK
+		isFound = isFound || expr.FindRule(getCallName(node), len(node.GetFuncCall().GetArgs())) != expr.NoLegacyRules
 		return !isFound
 	})
 	return isFound
 }
 
-// FindLegacyRules returns the rules under which the indexes of t compute values from the column at position.
-func (t *Table) FindLegacyRules(position int) (rules expr.LegacyRules) {
-	for _, index := range t.Indexes {
-		if index.IsPlain() {
-			continue
-		}
-		for _, expression := range index.ListExpressions() {
-			if !expression.IsRevised {
-				rules |= expression.Tree.FindLegacyRules(position)
-			}
-		}
-	}
-	return rules
+// DependsOnRules reports whether root can mean something else in a legacy definition.
+func DependsOnRules(root *pg.Node) (isFound bool) {
+	syntaxtree.Walk(root, func(node *pg.Node) bool {
+		isFound = isFound || getCallName(node) == "timezone" || node.GetJsonObjectConstructor() != nil ||
+			node.GetJsonArrayConstructor() != nil || node.GetSubLink().GetSubLinkType() == pg.SubLinkType_ARRAY_SUBLINK
+		return !isFound
+	})
+	return isFound || HasVersionedCall(root)
 }
+
+// functionVariants is the set of the variants of functions that definitions call.
+type functionVariants uint8
+
+const (
+	legacyVariants functionVariants = 1 << iota
+	revisedVariants
+)
+
+// versionedCallSubstrings has a part of each spelling of a versioned call. Other definitions need no parsing.
+var versionedCallSubstrings = []string{"lower", "upper", "initcap", "ilike", "similar", "~", "^", "pow", "date_trunc"}
+
+// findFunctionVariants reads the text of each definition, since the tree of an index lacks the calls that were folded.
+func (t *Table) findFunctionVariants() (variants functionVariants) {
+	visitDefinitions(t, func(_, text string, isRevised bool) {
+		variant, lowercaseText := legacyVariants, strings.ToLower(text)
+		if isRevised {
+			variant = revisedVariants
+		}
+		if variants&variant != 0 || !slices.ContainsFunc(versionedCallSubstrings, func(part string) bool { return strings.Contains(lowercaseText, part) }) {
+			return
+		}
+		if root, err := parser.ParseExpression(text); err == nil && HasVersionedCall(root) {
+			variants |= variant
+		}
+	})
+	return variants
+}
+
+// UsesLegacyFunctions reports whether an index, CHECK or default of t calls a legacy variant. Statements on t and
+// its new definitions then do so too, whatever the rest of the catalog has.
+func (t *Table) UsesLegacyFunctions() bool { return t.functionVariants&legacyVariants != 0 }
+
+// UsesLegacyFunctions reports whether all statements and new definitions call the legacy variants: some definitions of
+// c, which may be nil, do, and none calls a revised one. So every index and CHECK agrees with every statement.
+// Only a restore or a race brings both kinds together, and then other tables keep the revised variants.
+func (c *Catalog) UsesLegacyFunctions() bool { return c != nil && c.functionVariants == legacyVariants }
 
 // visitDefinitions calls visit with the key, the text and the mark of each definition of entry.
 func visitDefinitions(entry Entry, visit func(key, text string, isRevised bool)) {
@@ -113,7 +150,8 @@ func (s *script) addLegacyDefinitions() {
 			}
 		})
 	}
-	switch list := strings.Join(keys, " "); {
+	// The empty key keeps the value from being empty, which would leave the choice to the target's catalog.
+	switch list := cmp.Or(strings.Join(keys, " "), FormatDefinitionKey()); {
 	case hasRevised && len(list) <= MaxLegacyDefinitionsBytes:
 		s.add(BeforeTables, "%s", FormatLegacyDefinitions(list))
 	case len(keys) > 0:

@@ -26,6 +26,8 @@ type Table struct {
 	ForeignKeys []ForeignKey `json:"foreign_keys,omitempty"`
 	// Statistics is nil until ANALYZE has run.
 	Statistics *Statistics `json:"statistics,omitempty"`
+	// functionVariants is set by BuildLayouts.
+	functionVariants functionVariants
 }
 
 // Identity says whether a column takes its default from a counter.

@@ -116,5 +116,5 @@ func (s *statement) addDefault(column *catalog.Column, constraint *pg.Constraint
 }
 
 func (s *statement) setDefault(column *catalog.Column, node *pg.Node) error {
-	return planner.DefineDefault(s.evaluation, s.schema, node, column, s.isLegacyDefinition(column.Name))
+	return planner.DefineDefault(s.evaluation, s.schema, node, column, s.isLegacyDefinition(nil, node, column.Name))
 }

@@ -40,7 +40,7 @@ func (s *statement) bindTypeChange(table *catalog.Table, name string, node *pg.C
 	}
 	source := cmp.Or(node.RawDefault, pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(name)}, node.Location))
 	change.keepsValues = change.column.Type.Includes(table.Columns[change.position].Type) && s.isPlainConversion(source, &change.column)
-	change.conversion, err = planner.BindConversion(source, table, &change.column, s.manager.UsesLegacyRules())
+	change.conversion, err = planner.BindConversion(source, table, &change.column, s.usesLegacyRules(table, source))
 	return change, err
 }
 

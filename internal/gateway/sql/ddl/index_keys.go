@@ -21,7 +21,7 @@ func (s *statement) newIndex(table *catalog.Table, node *pg.IndexStmt) (index *c
 		return nil, nil, err
 	}
 	var totals expr.StoredTotals
-	isLegacy := s.isLegacyDefinition(table.GetSchemaName(), table.Name, node.Idxname)
+	isLegacy := s.isLegacyDefinition(table, &pg.Node{Node: &pg.Node_IndexStmt{IndexStmt: node}}, table.GetSchemaName(), table.Name, node.Idxname)
 	for _, element := range node.IndexParams {
 		key, name, err := s.newKeyColumn(table, element.GetIndexElem(), isLegacy, &totals)
 		if err != nil {

@@ -24,7 +24,7 @@ func (s *statement) createView(node *pg.ViewStmt) error {
 	case len(node.Options) > 0 || node.WithCheckOption != pg.ViewCheckOption_NO_CHECK_OPTION:
 		return sqlerror.NewUnsupported("a view with options")
 	}
-	isLegacy := s.isLegacyDefinition(cmp.Or(node.View.Schemaname, catalog.PublicSchemaName), node.View.Relname)
+	isLegacy := s.isLegacyDefinition(nil, nil, cmp.Or(node.View.Schemaname, catalog.PublicSchemaName), node.View.Relname)
 	view, dependencies, err := planner.DefineView(s.evaluation, s.schema, node.Query, listNames(node.Aliases), isLegacy)
 	if err != nil {
 		return err

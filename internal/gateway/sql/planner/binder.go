@@ -55,10 +55,10 @@ type binder struct {
 	quotedLiterals    []*pg.A_Const
 	literalParameters []LiteralParameter
 
-	// legacyRules selects the variants of functions. indexedRules has further ones that the indexes of their operands follow.
-	legacyRules, indexedRules expr.LegacyRules
-	// tableRules has the rules that any index of the tables bound so far follows.
-	tableRules expr.LegacyRules
+	// legacyRules selects the variants of functions.
+	legacyRules expr.LegacyRules
+	// hasLegacyTable reports that UsesLegacyFunctions is true for one of the tables bound so far.
+	hasLegacyTable bool
 	// hasLegacySyntax makes JSON constructors return json by default, and leaves ARRAY(subquery) without a name.
 	hasLegacySyntax bool
 	// usesRevisedSyntax reports that hasLegacySyntax would have changed a type or a name.

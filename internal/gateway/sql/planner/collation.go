@@ -101,15 +101,13 @@ func (b *binder) newCollatedCall(name string, operands ...expr.Expr) (expr.Expr,
 	if !b.operandCollation.isASCII() || slices.Contains(operands, nil) {
 		return nil, nil
 	}
-	call, err := b.legacyRules.NewASCIICall(name, operands)
-	b.recordIndexedRules(call)
-	return call, err
+	return b.legacyRules.NewASCIICall(name, operands)
 }
 
 // addTable allocates the slots of a table.
 func (b *binder) addTable(descriptor *catalog.Table, alias string) *logical.Table {
 	table := b.slots.AddTable(descriptor, alias)
-	b.tableRules |= descriptor.FindLegacyRules(expr.AnyColumn)
+	b.hasLegacyTable = b.hasLegacyTable || descriptor.UsesLegacyFunctions()
 	for position, column := range table.Columns {
 		if column.Collation != "" {
 			b.asciiSlots.Add(table.FirstSlot + position)

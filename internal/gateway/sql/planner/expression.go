@@ -282,9 +282,7 @@ func (b *binder) bindFunction(s *scope, name string, nodes []*pg.Node) (expr.Exp
 	if call, err := b.newCollatedCall(name, arguments...); call != nil || err != nil {
 		return call, err
 	}
-	call, err := b.legacyRules.NewFunction(name, arguments)
-	b.recordIndexedRules(call)
-	return call, err
+	return b.legacyRules.NewFunction(name, arguments)
 }
 
 // convertIdentifiersToNames prepares values such as a regclass for a function that takes their text format. It modifies arguments.

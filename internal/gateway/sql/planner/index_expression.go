@@ -14,21 +14,14 @@ import (
 )
 
 // bindIndexExpression binds the predicate or a key of an index on table. Slot i is the table's column i.
-// It follows a legacy index with the same function of the same column, as every statement that could use it does.
 func bindIndexExpression(node *pg.Node, table *catalog.Table, isPredicate, isLegacy bool) (value expr.Expr, isRevised bool, err error) {
 	isRevised, err = defineWithRules(node, isLegacy, func(isLegacy bool) (err error) {
 		b, s := newTableBinder(table)
 		value, err = b.setLegacy(isLegacy).bindIndexExpression(s, node, isPredicate)
-		if err == nil && b.indexedRules != expr.NoLegacyRules {
-			return errLegacyIndex
-		}
 		return err
 	})
 	return value, isRevised, err
 }
-
-// errLegacyIndex makes defineWithRules choose the legacy rules.
-var errLegacyIndex = sqlerror.New(pgerrcode.InvalidObjectDefinition, "the expression is invalid under the rules of an existing index")
 
 func (b *binder) bindIndexExpression(s *scope, node *pg.Node, isPredicate bool) (expr.Expr, error) {
 	if isPredicate {
@@ -45,11 +38,7 @@ func (b *binder) bindIndexExpression(s *scope, node *pg.Node, isPredicate bool) 
 func newTableBinder(table *catalog.Table) (*binder, *scope) {
 	b, s := newBinder(nil, Options{}), newScope(nil)
 	b.columnTypes = table.ListColumnTypes()
-	added := b.addTable(table, table.Name)
-	for position := range table.Columns {
-		b.origins[added.FirstSlot+position] = origin{added, position}
-	}
-	s.sources = []*source{newTableSource(added)}
+	s.sources = []*source{newTableSource(b.addTable(table, table.Name))}
 	return b, s
 }
 

@@ -19,46 +19,27 @@ func (b *binder) setLegacy(isLegacy bool) *binder {
 	return b
 }
 
-// recordIndexedRules adds the rule of call, which may be nil, to b.indexedRules if a legacy index applies it to one of
-// the columns of call.
-func (b *binder) recordIndexedRules(call expr.Expr) {
-	if negation, isNegation := call.(*expr.Not); isNegation {
-		call = negation.Operands()[0]
-	}
-	rule, _ := expr.GetRule(call)
-	rule &= b.tableRules
-	expr.Walk(call, func(node expr.Expr) bool {
-		// A nested call with the same rule has been recorded.
-		if nestedRule, _ := expr.GetRule(node); rule&^(b.legacyRules|b.indexedRules) == 0 || node != call && nestedRule == rule {
-			return false
-		}
-		if column, isColumn := node.(*expr.Column); isColumn {
-			if source, hasSource := b.origins[column.Slot]; hasSource {
-				b.indexedRules |= rule & source.table.FindLegacyRules(source.position)
-			} else { // A subquery may have derived the value from an indexed column.
-				b.indexedRules |= rule
-			}
-		}
-		return true
-	})
-}
-
-// bindWithRules binds a statement, and does so again if it turns out to need legacy rules.
+// bindWithRules binds a statement with one variant of the functions throughout, so that lower(email) = lower($1) uses
+// its index and finds the rows that the index does.
 func bindWithRules(schema *catalog.Catalog, node *pg.Node, options Options) (b *binder, statement *Statement, query *logical.Query, err error) {
-	bind := func(rules expr.LegacyRules, hasLegacySyntax bool) (err error) {
+	bind := func(usesLegacyFunctions, hasLegacySyntax bool) (err error) {
 		b, statement = newBinder(schema, options), &Statement{}
-		b.legacyRules, b.hasLegacySyntax = b.legacyRules|rules, b.hasLegacySyntax || hasLegacySyntax
+		b.hasLegacySyntax = b.hasLegacySyntax || hasLegacySyntax
+		if usesLegacyFunctions {
+			b.legacyRules = expr.AllLegacyRules
+		}
 		query, err = b.bindStatement(node, statement)
 		return err
 	}
-	err = bind(expr.NoLegacyRules, false)
+	usesLegacyFunctions := schema.UsesLegacyFunctions()
+	err = bind(usesLegacyFunctions, options.HasLegacySyntax)
 	// A statement that binds only with the legacy syntax, such as the query of a legacy view, keeps working.
-	if b.usesRevisedSyntax && isBindingError(err) && bind(expr.NoLegacyRules, true) == nil {
+	if b.usesRevisedSyntax && isBindingError(err) && bind(usesLegacyFunctions, true) == nil {
 		err = nil
 	}
-	if err == nil && b.indexedRules != expr.NoLegacyRules {
-		// All calls of a function follow the index, so that lower(email) = lower($1) uses it and finds the same rows as before.
-		err = bind(b.indexedRules, b.hasLegacySyntax)
+	// Only a catalog with both legacy and revised definitions gets here.
+	if err == nil && b.hasLegacyTable && b.legacyRules == expr.NoLegacyRules {
+		err = bind(true, b.hasLegacySyntax)
 	}
 	return b, statement, query, err
 }

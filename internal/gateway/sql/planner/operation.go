@@ -140,9 +140,7 @@ func (b *binder) newOperation(name string, left, right []expr.Expr) (expr.Expr, 
 		return nil, err
 	}
 	if len(left) == 1 {
-		call, err := b.legacyRules.NewOperator(name, left[0], right[0])
-		b.recordIndexedRules(call)
-		return call, err
+		return b.legacyRules.NewOperator(name, left[0], right[0])
 	}
 	operator, ok := expr.ParseCompareOperator(name)
 	if !ok {

@@ -33,6 +33,8 @@ type Options struct {
 	Memory expr.Memory
 	// IsLegacy binds the statement as cluster version 2 does.
 	IsLegacy bool
+	// HasLegacySyntax gives only the types and names of that version.
+	HasLegacySyntax bool
 }
 
 // Build plans a statement for which parser.IsPlannable is true.

@@ -53,6 +53,9 @@ type preparedStatement struct {
 	parameterTypes  []types.Type
 	// columns is nil if the statement returns no rows.
 	columns []planner.ResultColumn
+	// predatesUpgrade reports that columns are those of cluster version 2. hasLegacySyntax is set once the cached plan
+	// has others, and makes the statement use innerPlan.
+	predatesUpgrade, hasLegacySyntax bool
 }
 
 // initialize sets p to statement, which is part of text.
@@ -133,7 +136,7 @@ func (s *statementSet) checkNotFailed(prepared *preparedStatement) error {
 }
 
 func (s *statementSet) describe(prepared *preparedStatement) (err error) {
-	prepared.parameterTypes = prepared.declaredTypes
+	prepared.parameterTypes, prepared.predatesUpgrade = prepared.declaredTypes, s.engine.services.Schemas.UsesLegacyRules()
 	if prepared.isQuery || prepared.innerQuery != nil {
 		memory := s.newPlanMemory()
 		defer memory.release()
@@ -172,7 +175,7 @@ func (s *statementSet) getPlan(prepared *preparedStatement, memory expr.Memory) 
 	if err != nil {
 		return nil, err
 	}
-	if prepared.innerQuery == nil {
+	if prepared.innerQuery == nil && !prepared.hasLegacySyntax {
 		plan, err = prepared.cached.GetPlan(schema, prepared.declaredTypes, memory)
 	} else {
 		plan, err = s.getInnerPlan(prepared, schema, memory)
@@ -191,6 +194,10 @@ func (s *statementSet) getPlan(prepared *preparedStatement, memory expr.Memory) 
 		return s.getPlan(prepared, memory)
 	}
 	if !keepsParameterTypes || prepared.isQuery && !haveSameTypes(plan.Columns, prepared.columns) {
+		if prepared.predatesUpgrade && !prepared.hasLegacySyntax {
+			prepared.hasLegacySyntax, prepared.innerPlan = true, weak.Pointer[cachedPlan]{}
+			return s.getPlan(prepared, memory)
+		}
 		return nil, errResultTypeChanged
 	}
 	prepared.describedPlanID, prepared.parameterTypes = plan.Compiled.id, plan.ParameterTypes
@@ -205,10 +212,19 @@ func (s *statementSet) getInnerPlan(p *preparedStatement, schema *catalog.Catalo
 	if plan := p.innerPlan.Value(); plan != nil && plan.IsCurrent(schema) {
 		return plan, nil
 	}
-	if !parser.IsPlannable(p.innerQuery) {
-		return nil, newUnsupportedStatementError(p.innerQuery)
+	query := p.innerQuery
+	if query == nil {
+		statements, err := parser.Parse(p.cached.Text)
+		if err != nil {
+			return nil, err
+		}
+		query = statements[0].Node
 	}
-	plan, err := s.engine.plans.BuildPlan(schema, p.innerQuery, planner.Options{ParameterTypes: p.declaredTypes, Memory: memory})
+	if !parser.IsPlannable(query) {
+		return nil, newUnsupportedStatementError(query)
+	}
+	options := planner.Options{ParameterTypes: p.declaredTypes, Memory: memory, HasLegacySyntax: p.hasLegacySyntax}
+	plan, err := s.engine.plans.BuildPlan(schema, query, options)
 	p.innerPlan = weak.Make(plan)
 	return plan, err
 }

@@ -10,6 +10,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
@@ -200,7 +201,15 @@ func (p *portal) bindArguments(node *pg.ExecuteStmt) (*preparedStatement, error)
 func (p *portal) evaluateArguments(name string, nodes []*pg.Node, parameterTypes []types.Type) ([]types.Datum, error) {
 	arguments := make([]types.Datum, len(nodes))
 	for i, argument := range nodes {
-		expression, err := planner.BindDefault(argument, name, parameterTypes[i], p.engine.services.Schemas.UsesLegacyRules())
+		isLegacy := p.engine.services.Schemas.UsesLegacyRules()
+		if !isLegacy && catalog.HasVersionedCall(argument) {
+			schema, err := p.transaction.GetCatalog(p.getContext())
+			if err != nil {
+				return nil, err
+			}
+			isLegacy = schema.UsesLegacyFunctions()
+		}
+		expression, err := planner.BindDefault(argument, name, parameterTypes[i], isLegacy)
 		if err != nil {
 			return nil, err
 		}

@@ -1,7 +1,7 @@
 """Text functions give PostgreSQL 18's results after an upgrade. Needs ORDEX_OLD, a build of d01c3c0.
 
 Expected: lower(U+A7CB) is U+0264.
-Actual: U+A7CB, for a column on which an index from before the upgrade has lower.
+Actual: U+A7CB, while an index from before the upgrade has lower.
 --control recreates the index.
 """
 from harness import *
@@ -13,7 +13,7 @@ with Cluster(binary=os.environ["ORDEX_OLD"], gateway_count=1, flags=["--store-fl
     cluster.start()
     cluster.run_admin("upgrade")
     connection = cluster.connect()
-    while get_outcome(connection, r"SELECT ascii(lower(U&'\A7CB'))") != [(0x264,)]:
+    while get_outcome(connection, "SELECT JSON_OBJECT('a': jsonb '1')::text") != [('{"a": 1}',)]:
         time.sleep(0.1)
     if IS_CONTROL:
         connection.execute("DROP INDEX users_email; CREATE INDEX users_email ON users (lower(email))")
