@@ -5,4 +5,4 @@
 - **Cause:** Every version that invalidated the table's writers counted as a change of its rows.
 - **Fix:** It counts only if the primary index was replaced, or a column was added, dropped or renamed. Meta's record of the last write covers the rest.
 - **Test:** `TestCopiedTables` in `sql/transaction`.
-- **Cost:** None. A gateway of d01c3c0 that creates an index and writes rows in one transaction does not report that write.
+- **Cost:** None. It applies [only from cluster version 3](bug-migration-loses-write-of-released-gateway.md).

@@ -34,7 +34,7 @@ func (s *statement) checkTypeNamespace(kind catalog.Kind, schemaName, name strin
 		relation, err := s.schema.ResolveRelation(schemaName, name)
 		isTaken = err == nil && hasRowType(relation.GetKind())
 	}
-	if !isTaken {
+	if !isTaken || s.isRenamingSchema {
 		return nil
 	}
 	return s.refuseReservedName(catalog.KindType.NewDuplicateError(name))

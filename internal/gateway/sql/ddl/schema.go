@@ -75,6 +75,7 @@ func (s *statement) renameSchema(oldName, newName string) error {
 	if err := cmp.Or(checkSchemaName(newName), s.moveEntry(schema.GetID(), "", newName)); err != nil {
 		return err
 	}
+	s.isRenamingSchema = true
 	for members := s.listMembers(oldName); len(members) > 0; members = s.listMembers(oldName) {
 		if err := s.moveEntry(members[0].GetID(), newName, members[0].GetName()); err != nil {
 			return err

@@ -19,6 +19,8 @@ type statement struct {
 	isAlone bool
 	// cascades describes what CASCADE has dropped since the last notice.
 	cascades []string
+	// isRenamingSchema reports that entries move together into an empty schema, which creates no conflict of names.
+	isRenamingSchema bool
 }
 
 var grantCommands = map[bool]string{true: "GRANT", false: "REVOKE"}

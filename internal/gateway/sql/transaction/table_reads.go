@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 )
@@ -13,6 +14,8 @@ import (
 type copiedTable struct {
 	*catalog.Table
 	timestamp uint64
+	// areWritesDeclared is false below version.Integrity, where a gateway may not report the writes of a transaction that changes the table.
+	areWritesDeclared bool
 }
 
 // RecordReads precedes each attempt of a client's query, so that a schema change of the transaction cannot discard
@@ -25,7 +28,10 @@ func (t *Transaction) RecordReads(statement *planner.Statement) {
 			t.schemaChanges.RecordRead(tableID)
 		}
 		if mutation := statement.Mutation; mutation != nil && mutation.Table.ID != tableID && t.GetCopyTimestamp(tableID) == 0 {
-			t.copiedTables = append(t.copiedTables, copiedTable{t.schema.GetEntry(tableID).(*catalog.Table), t.reader.Snapshot().Timestamp})
+			t.copiedTables = append(t.copiedTables, copiedTable{
+				Table: t.schema.GetEntry(tableID).(*catalog.Table), timestamp: t.reader.Snapshot().Timestamp,
+				areWritesDeclared: t.services.Client.Node.GetClusterVersion() >= version.Integrity,
+			})
 		}
 	})
 }
@@ -80,7 +86,7 @@ func (t *Transaction) GetCopyTimestamp(tableID uint32) uint64 {
 func (t *Transaction) IsCopyOutdated(committed *catalog.Table) bool {
 	return slices.ContainsFunc(t.copiedTables, func(copied copiedTable) bool {
 		if copied.ID == committed.ID {
-			return copied.Version < cmp.Or(committed.OldestWritableVersion, committed.Version) && !hasSameRows(copied.Table, committed)
+			return copied.Version < cmp.Or(committed.OldestWritableVersion, committed.Version) && (!copied.areWritesDeclared || !hasSameRows(copied.Table, committed))
 		}
 		return copied.GetKey() == committed.GetKey() && !t.schemaChanges.HasChanged(copied.Table)
 	})
