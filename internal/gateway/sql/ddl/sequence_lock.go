@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
@@ -29,7 +30,7 @@ func (t *Transaction) lockSequence(ctx context.Context, id uint32, waitsForUsers
 		if err := t.setSequenceFence(ctx, id, true); err != nil {
 			return nil, err
 		}
-		if err := t.host.WaitForSequenceUsers(ctx, id); err != nil {
+		if _, err := t.host.WaitForSequenceUsers(ctx, id, false); err != nil {
 			return nil, err
 		}
 	}
@@ -68,7 +69,36 @@ func (t *Transaction) stopSequence(ctx context.Context, id uint32, waitsForUsers
 	if err != nil || previous == nil {
 		return false, err
 	}
-	return true, sequence.WaitUntilReservationsExpire(ctx, t.manager.client, previous)
+	err = sequence.WaitUntilReservationsExpire(ctx, t.manager.client, previous)
+	if err == nil && waitsForUsers && t.host.HasSequenceUsers(ctx, id) {
+		t.sequenceIDsWithOpenUsers = append(t.sequenceIDsWithOpenUsers, id)
+	}
+	return true, err
+}
+
+// checkOpenUsers precedes a setval of a locked sequence. If its query reads a table, it may have missed the rows of
+// the transactions that had values of target when the lock was taken, so it must run again after their end.
+func (t *Transaction) checkOpenUsers(ctx context.Context, target *catalog.Object) error {
+	if t.host.GetReadCatalog() == nil || !slices.Contains(t.sequenceIDsWithOpenUsers, target.ID) {
+		return nil
+	}
+	if target.IsInTable {
+		// The writers of a locked table cannot commit beside its change.
+		if change := t.changes[target.Dependencies[0].ID]; change != nil && change.lockTimestamp != 0 {
+			return nil
+		}
+	}
+	conflict := newConcurrentChangeError(target)
+	if !t.host.IsReadCommitted() {
+		return conflict
+	}
+	if haveEnded, err := t.host.WaitForSequenceUsers(ctx, target.ID, true); err != nil {
+		return err
+	} else if !haveEnded {
+		return conflict
+	}
+	t.sequenceIDsWithOpenUsers = slices.DeleteFunc(slices.Clone(t.sequenceIDsWithOpenUsers), func(id uint32) bool { return id == target.ID })
+	return errors.Join(conflict, ErrOutdatedAssignment)
 }
 
 // stopAlteredSequence is stopSequence for ALTER SEQUENCE. It first waits for the lock of the table that stores the sequence, whose

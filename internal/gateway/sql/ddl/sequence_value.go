@@ -16,7 +16,7 @@ import (
 )
 
 // ErrOutdatedAssignment marks the 40001 of a setval whose value may be a table's maximum from before the inserts of a lock's holder.
-var ErrOutdatedAssignment = errors.New("setval waited for a lock after its query had read a table")
+var ErrOutdatedAssignment = errors.New("the query of setval read a table before a concurrent transaction ended")
 
 // SequenceAssignment is a setval that the transaction has committed on its own, and that outlasts a rollback.
 type SequenceAssignment struct {
@@ -74,6 +74,9 @@ func (t *Transaction) hasAlteredSequence(id uint32) bool {
 func (t *Transaction) AssignSequence(ctx context.Context, target *catalog.Object, value int64, isCalled bool) error {
 	if t.hasAlteredSequence(target.ID) {
 		if _, err := t.stopSequence(ctx, target.ID, true); err != nil {
+			return err
+		}
+		if err := t.checkOpenUsers(ctx, target); err != nil {
 			return err
 		}
 		assigned, err := t.manager.buildAssignment(ctx, t.schema, target, value, isCalled)
@@ -180,12 +183,26 @@ func (m *Manager) commitAssignment(ctx context.Context, waiter LockWaiter, targe
 			changes[0].Table.WriteFence = fence
 		}
 		_, err = waiter.WaitForTableLock(ctx, changes[0].TableId, fence)
-		if err == nil && waiter.HasWaitedAfterRead() {
+		if err == nil && (waiter.HasWaitedAfterRead() || hasMissedMigration(waiter, snapshot.Catalog, assignment)) {
 			err = errors.Join(newConcurrentChangeError(target), ErrOutdatedAssignment)
 		}
 		return &metapb.CatalogChange{Tables: changes}, err
 	})
 	return assignment, err
+}
+
+// hasMissedMigration reports whether another transaction had locked the sequence of assignment, or its table, at the snapshot
+// of the running query, and has committed before latest.
+func hasMissedMigration(waiter LockWaiter, latest *kv.Catalog, assignment SequenceAssignment) bool {
+	read := waiter.GetReadCatalog()
+	if read == nil || read.GetTable(assignment.entryID).GetVersion() == assignment.replacedVersion {
+		return false
+	}
+	return slices.ContainsFunc([]uint32{assignment.entryID, sequence.GetFenceEntryID(assignment.id)}, func(id uint32) bool {
+		fence := read.GetTable(id).GetWriteFence()
+		isLock := fence != nil && (!fence.AdmitsWriters || sequence.IsFenceEntryID(id))
+		return isLock && fence.TransactionId != waiter.GetID() && fence.TransactionId != latest.GetTable(id).GetWriteFence().GetTransactionId()
+	})
 }
 
 // advanceSequence returns the definition with which current gives only values after last, also from the blocks of gateways.

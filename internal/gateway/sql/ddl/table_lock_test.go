@@ -111,3 +111,55 @@ func TestAnalyzeReleasesEachAwaitedTable(t *testing.T) {
 	second.MustRun("ALTER TABLE items ADD size int; COMMIT")
 	running.Wait()
 }
+
+func TestSetvalOfCursorFailsBesideMigration(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	migrator, other := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
+	migrator.MustRun("CREATE TABLE items (id serial); INSERT INTO items DEFAULT VALUES")
+	for value, expected := range map[string]string{"(SELECT max(id) FROM items)": "ERROR 40001", "70": "70\nFETCH 1"} {
+		other.MustRun("BEGIN; DECLARE result CURSOR FOR SELECT setval('items_id_seq', " + value + ")")
+		assert.Equal(t, expected, runAfterWait(migrator, other, "ALTER TABLE items ADD note text; ALTER TABLE items DROP note; INSERT INTO items VALUES (50)", "FETCH result"))
+		other.MustRun("ROLLBACK")
+	}
+}
+
+func TestSetvalReadsAgainAfterMigrationEndsDuringItsQuery(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	migrator, other := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
+	for _, migration := range []string{"ALTER TABLE items ADD note text", "ALTER SEQUENCE items_id_seq RESTART"} {
+		migrator.MustRun("DROP TABLE IF EXISTS items; CREATE TABLE items (id serial); INSERT INTO items DEFAULT VALUES")
+		migrator.MustRun("SELECT pg_advisory_lock(1)")
+		migrator.MustRun("BEGIN; " + migration + "; INSERT INTO items VALUES (50)")
+		var running sync.WaitGroup
+		running.Go(func() {
+			other.Expect("SELECT setval('items_id_seq', (SELECT max(id) FROM items WHERE pg_advisory_xact_lock(id) IS NOT NULL))", "50")
+		})
+		migrator.WaitUntil("SELECT count(*) FROM pg_locks WHERE NOT granted", "1")
+		migrator.MustRun("COMMIT")
+		migrator.MustRun("SELECT pg_advisory_unlock(1)")
+		running.Wait()
+	}
+}
+
+func TestSetvalAfterRestartFollowsOpenUsers(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	migrator, inserter := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
+	const restart, assignment = "; ALTER SEQUENCE items_id_seq RESTART", "SELECT setval('items_id_seq', (SELECT max(id) FROM items))"
+	migrator.MustRun("CREATE TABLE items (id serial); INSERT INTO items DEFAULT VALUES")
+	inserter.MustRun("BEGIN; SELECT nextval('items_id_seq')")
+	for _, level := range []string{"REPEATABLE READ", "READ COMMITTED"} {
+		migrator.MustRun("BEGIN ISOLATION LEVEL " + level + restart)
+		migrator.Expect("SELECT setval('items_id_seq', 7000)", "7000")
+		migrator.Expect("SET LOCAL lock_timeout = 200", "SET")
+		migrator.Expect(assignment, "ERROR 40001")
+		migrator.MustRun("ROLLBACK")
+	}
+	migrator.MustRun("BEGIN ISOLATION LEVEL READ COMMITTED" + restart)
+	inserter.MustRun("INSERT INTO items VALUES (50); COMMIT")
+	migrator.Expect(assignment, "50")
+	migrator.MustRun("COMMIT")
+	inserter.Expect("SELECT nextval('items_id_seq')", "51")
+}

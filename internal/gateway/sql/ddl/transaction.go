@@ -49,7 +49,10 @@ type Host interface {
 	// LockSequence takes the sequence's exclusive lock, and keeps the snapshot.
 	LockSequence(ctx context.Context, id uint32) error
 	// WaitForSequenceUsers waits, for a limited time, until the other writers that have taken values of the sequence have ended.
-	WaitForSequenceUsers(ctx context.Context, id uint32) error
+	// Only with includesAll does it wait for those that wait for a lock, or have not written yet.
+	WaitForSequenceUsers(ctx context.Context, id uint32, includesAll bool) (haveEnded bool, err error)
+	// HasSequenceUsers reports whether another open transaction has taken a value of the sequence.
+	HasSequenceUsers(ctx context.Context, id uint32) bool
 	// RecordAssignment adds to the result of ListAssignments, which has the transaction's committed setval calls in order.
 	RecordAssignment(assignment SequenceAssignment)
 	ListAssignments() []SequenceAssignment
@@ -84,6 +87,8 @@ type Transaction struct {
 	retiredCounters map[string]uint64
 	// lockedSequenceIDs has the sequences whose other users wait for the transaction.
 	lockedSequenceIDs []uint32
+	// sequenceIDsWithOpenUsers has the locked sequences of which other open transactions had values when the lock was taken.
+	sequenceIDsWithOpenUsers []uint32
 	// alteredCounterIDs has the counters of the sequences whose options the transaction has set, even to the same values.
 	alteredCounterIDs []uint32
 	// fenceRemovals undo the write fences that the transaction may have set.

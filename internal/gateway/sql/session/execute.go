@@ -226,6 +226,7 @@ func (p *portal) openQuery(plan *cachedPlan, isAnalyzed bool) (*exec.Query, erro
 	}
 	if !p.isInternal {
 		p.transaction.RecordReads(plan.Statement)
+		p.readCatalog = p.transaction.GetReadCatalog()
 	}
 	if isWriting(plan) {
 		p.portals.startOthers(p)

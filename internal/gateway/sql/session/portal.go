@@ -64,6 +64,8 @@ type result struct {
 	query    *exec.Query
 	// reader is that of query, once the transaction has gone on with another.
 	reader *kv.Reader
+	// readCatalog is the transaction's GetReadCatalog for query.
+	readCatalog *kv.Catalog
 	// cursor is the portal from which a FETCH takes up to fetchCount rows.
 	cursor     *portal
 	fetchCount int64
@@ -160,6 +162,10 @@ func (p *portal) takeRow() (row []types.Datum, err error) {
 		row, p.held.rows = p.held.rows[0], p.held.rows[1:]
 		return row, nil
 	case p.query != nil:
+		if p.reader != nil {
+			defer p.transaction.SetReadCatalog(p.transaction.GetReadCatalog())
+			p.transaction.SetReadCatalog(p.readCatalog)
+		}
 		row, p.finalError = p.query.Next(p.getContext())
 		if row != nil {
 			return row, nil

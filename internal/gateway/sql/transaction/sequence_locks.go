@@ -55,17 +55,28 @@ func (t *Transaction) RecordSequenceUse(id uint32) {
 	}
 }
 
-// WaitForSequenceUsers implements ddl.Host. It skips those that wait for a lock, which may be one of this transaction.
-func (t *Transaction) WaitForSequenceUsers(ctx context.Context, id uint32) error {
+// WaitForSequenceUsers implements ddl.Host. The lock for which a user waits may be one of this transaction.
+func (t *Transaction) WaitForSequenceUsers(ctx context.Context, id uint32, includesAll bool) (haveEnded bool, err error) {
 	pollContext, cancel := context.WithTimeout(ctx, min(sequenceUsersTimeout, cmp.Or(t.settings.Current.LockTimeout, sequenceUsersTimeout)))
 	defer cancel()
-	isUser := func(other *metapb.Session) bool {
-		return other.ProcessId != t.ProcessID && other.TransactionId != 0 && other.WaitEvent == "" && slices.Contains(other.SequenceIds, id)
-	}
+	isAwaited := func(user *metapb.Session) bool { return includesAll || user.TransactionId != 0 && user.WaitEvent == "" }
 	for {
-		sessions, _ := t.ListSessions(pollContext)
-		if !slices.ContainsFunc(sessions, isUser) || wait.Sleep(pollContext, sequenceUsersPollInterval) != nil {
-			return context.Cause(ctx)
+		if !slices.ContainsFunc(t.listSequenceUsers(pollContext, id), isAwaited) || wait.Sleep(pollContext, sequenceUsersPollInterval) != nil {
+			return pollContext.Err() == nil, context.Cause(ctx)
 		}
 	}
+}
+
+// HasSequenceUsers implements ddl.Host.
+func (t *Transaction) HasSequenceUsers(ctx context.Context, id uint32) bool {
+	ctx, cancel := context.WithTimeout(ctx, sequenceUsersTimeout)
+	defer cancel()
+	return len(t.listSequenceUsers(ctx, id)) > 0
+}
+
+func (t *Transaction) listSequenceUsers(ctx context.Context, id uint32) []*metapb.Session {
+	sessions, _ := t.ListSessions(ctx)
+	return slices.DeleteFunc(sessions, func(other *metapb.Session) bool {
+		return other.ProcessId == t.ProcessID || !slices.Contains(other.SequenceIds, id)
+	})
 }

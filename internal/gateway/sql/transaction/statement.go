@@ -15,7 +15,8 @@ type statementStart struct {
 	copiedTables                  []copiedTable
 	foreignKeys                   foreignkey.Queue
 	// These two describe the current attempt of a query. The lock is that of a table or a sequence.
-	readsTable, hasWaitedForLock bool
+	readCatalog      *kv.Catalog
+	hasWaitedForLock bool
 	// The other fields accumulate over the statement's attempts. lockedTableIDs has the tables that it uses with ChangesRows.
 	lockedTableIDs   []uint32
 	bulkRestartCount int

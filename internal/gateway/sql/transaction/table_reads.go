@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/base/version"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 )
@@ -21,9 +22,9 @@ type copiedTable struct {
 // RecordReads precedes each attempt of a client's query, so that a schema change of the transaction cannot discard
 // a concurrent write that the query has missed.
 func (t *Transaction) RecordReads(statement *planner.Statement) {
-	t.statement.readsTable, t.statement.hasWaitedForLock = false, false
+	t.statement.readCatalog, t.statement.hasWaitedForLock = nil, false
 	t.visitReadTables(statement, func(tableID uint32) {
-		t.statement.readsTable = true
+		t.statement.readCatalog = t.reader.Snapshot().Catalog
 		if t.schemaChanges != nil {
 			t.schemaChanges.RecordRead(tableID)
 		}
@@ -34,6 +35,14 @@ func (t *Transaction) RecordReads(statement *planner.Statement) {
 			})
 		}
 	})
+}
+
+// GetReadCatalog implements ddl.LockWaiter.
+func (t *Transaction) GetReadCatalog() *kv.Catalog { return t.statement.readCatalog }
+
+// SetReadCatalog precedes the resumption of an earlier statement's query. readCatalog is what GetReadCatalog gave for that query.
+func (t *Transaction) SetReadCatalog(readCatalog *kv.Catalog) {
+	t.statement.readCatalog = readCatalog
 }
 
 // LockReferencedTables precedes a client's query. If it reports a new lock, the query must be planned again.
