@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"golang.org/x/sync/semaphore"
 	"ordex.invalid/ordex.git/internal/api/metaclient"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/transport"
@@ -135,4 +136,14 @@ func TestRelayLimitsConcurrentLists(t *testing.T) {
 	}
 	calls.Wait()
 	require.GreaterOrEqual(t, time.Since(start), 2*relayTimeout, "the second half waits for the first")
+}
+
+func TestListDoesNotCallASilentGateway(t *testing.T) {
+	heardAt := time.Now().Add(-2 * abandonTimeout)
+	l := &leader{gateways: newGatewayTracker(heardAt), relays: semaphore.NewWeighted(1)}
+	// A call on the nil connection would panic.
+	l.gateways.record(&metapb.PinRequest{GatewayId: 7}, nil, heardAt)
+	reply, err := l.relaySessionsRequest(t.Context(), &metapb.SessionsRequest{})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, reply.SilentGatewayCount)
 }

@@ -48,7 +48,11 @@ func (l *leader) relaySessionsRequest(ctx context.Context, request *metapb.Sessi
 			continue
 		}
 		calls.Go(func() {
-			reply := callGateway(ctx, conn, encoded)
+			// A list does not wait for a gateway that is known to be silent, since other lists wait for it.
+			reply := &metapb.SessionsReply{SilentGatewayCount: 1}
+			if request.Signal != nil || time.Since(l.gateways.getPin(gatewayID).receivedAt) <= abandonTimeout {
+				reply = callGateway(ctx, conn, encoded)
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			merged.Sessions = append(merged.Sessions, reply.Sessions...)

@@ -20,6 +20,8 @@ const (
 	bytesPerCost, importBytesPerCost = 512, 256
 	// A window adapts so that commands take about targetCommandTime. A fixed one would limit the keys per round trip.
 	targetCommandTime = 200 * time.Millisecond
+	// After idleWindowTimeout a window forgets its width, since the next commands may be slower for their cost.
+	idleWindowTimeout = time.Second
 	// A replica that is near its memory limit reports at least scarceMemoryPercent. Large commands then pause, so that it catches up.
 	scarceMemoryPercent      = 90
 	scarceMemoryPausePerCost = 40 * time.Microsecond
@@ -57,6 +59,7 @@ type bulkWindow struct {
 	// shares, so that the others get the limit of their own time.
 	shares, turn            *semaphore.Weighted
 	costLimit, admittedCost atomic.Int64
+	releasedAt              atomic.Pointer[time.Time]
 }
 
 func newBulkWindow() *bulkWindow {
@@ -90,6 +93,9 @@ func (w *bulkWindow) admitCommand(ctx context.Context, command []byte, isMemoryS
 	if err := w.turn.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
+	if releasedAt := w.releasedAt.Load(); releasedAt != nil && w.admittedCost.Load() == 0 && time.Since(*releasedAt) > idleWindowTimeout {
+		w.costLimit.Store(min(w.costLimit.Load(), initialWindowCost))
+	}
 	share := int64(maxWindowCost)
 	if !isMemoryScarce() {
 		share = min(cost*maxWindowCost/w.costLimit.Load(), maxWindowCost)
@@ -108,6 +114,7 @@ func (w *bulkWindow) admitCommand(ctx context.Context, command []byte, isMemoryS
 		// This much work would have taken targetCommandTime. Concurrent updates may replace each other.
 		affordableCost := precedingCost * int64(targetCommandTime) / max(int64(time.Since(startTime)), 1)
 		w.costLimit.Store(max(min(affordableCost, w.costLimit.Load()+cost, maxWindowCost), minWindowedCost))
+		w.releasedAt.Store(new(time.Now()))
 		w.admittedCost.Add(-cost)
 		w.shares.Release(share)
 	}, nil

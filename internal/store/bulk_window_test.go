@@ -65,6 +65,20 @@ func TestBulkWindowWidensOnlyWhileCommandsAreFast(t *testing.T) {
 	})
 }
 
+func TestIdleBulkWindowForgetsItsWidth(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		window, large := newBulkWindow(), buildDeletion(storepb.TargetPrepareKeyCount)
+		for range 10 {
+			fillWindow(window, large, false, 0)
+		}
+		count := fillWindow(window, large, false, 0)
+		require.Greater(t, count, 5)
+		require.LessOrEqual(t, count, maxWindowCost/storepb.TargetPrepareKeyCount)
+		time.Sleep(2 * idleWindowTimeout)
+		require.Equal(t, 2, fillWindow(window, large, false, 0))
+	})
+}
+
 func TestResolutionsDoNotWaitBehindPrepares(t *testing.T) {
 	s, prepare := &server{}, buildDeletion(100_000)
 	release, err := s.getBulkWindow(1, prepare).admitCommand(t.Context(), prepare, func() bool { return false })

@@ -18,6 +18,9 @@ const (
 	// blockedIntervalCount is how long one probe lasts before its volume counts as blocked. Intervals are counted, so
 	// a pause of the process adds at most one.
 	blockedIntervalCount = 8
+	// bulkCloseDelay is how much longer such a store keeps the calls of jobs. Closing them discards their work, and
+	// stores that are equally slow would do so in turn.
+	bulkCloseDelay = 15 * time.Second
 )
 
 // runVolumeProbes tells the Host whether data/ or runs/ blocks, which its log does not reveal.
@@ -34,7 +37,11 @@ func (s *server) runVolumeProbes(ctx context.Context) {
 			// A sync can delay those of the log. Outside jobs, a flush that blocks stalls the Host before writes suffer.
 			hasBulkCalls := len(s.listBulkConnections()) > 0
 			data.probe(hasBulkCalls)
-			if hasBulkCalls {
+			if !hasBulkCalls {
+				continue
+			}
+			// Each probe takes a request, so that their durations do not add up.
+			if _, isOpen := <-requests; isOpen {
 				runs.probe(true)
 			}
 		}

@@ -59,7 +59,13 @@ func (t *Table) PrepareCheck(name string) Check {
 // SeparateChecks returns the definition of t without the named constraints, and those of them that FormatDefinition includes.
 func (t *Table) SeparateChecks(names []string) (definition string, checks []Check) {
 	remainder := *t
-	remainder.Checks = nil
+	remainder.Checks, remainder.Columns = nil, slices.Clone(t.Columns)
+	for i, column := range t.Columns {
+		// FormatDefinition omits a repeated name, but does not see the separated constraints.
+		if t.HasConstraintName(column.NotNullName) {
+			remainder.Columns[i].NotNullName = ""
+		}
+	}
 	for _, check := range t.Checks {
 		if slices.Contains(names, check.Name) && !check.IsNotValid && !check.mayHaveSideEffect() {
 			checks = append(checks, t.PrepareCheck(check.Name))

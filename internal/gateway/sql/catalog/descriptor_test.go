@@ -97,6 +97,8 @@ func TestDefinitionDoesNotRepeatConstraintName(t *testing.T) {
 			table.Columns[i].NotNull, table.Columns[i].NotNullName = true, name
 		}
 		require.Equal(t, 1, strings.Count(table.FormatDefinition(), "CONSTRAINT "+name), name)
+		definition, checks := table.SeparateChecks([]string{name})
+		require.Equal(t, 1, strings.Count(definition, "CONSTRAINT "+name)+len(checks), name)
 	}
 }
 
