@@ -1,4 +1,4 @@
-"""Promise (docs/operations.md, "Legacy definitions"): each definition keeps its results, and a dump preserves this.
+"""Each definition keeps its results, and a dump preserves this.
 
 A cluster has a legacy table, as after the restore of a d01c3c0 dump, and a new table. Both have a column token whose default calls upper.
 Expected: after a dump and its restore, the new table's lookups use its index, and its CHECK accepts its own expression, as before.

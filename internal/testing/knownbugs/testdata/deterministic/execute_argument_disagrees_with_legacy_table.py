@@ -1,4 +1,4 @@
-"""Promise (docs/operations.md, "Legacy definitions"): statements on a table with a legacy definition follow version 2.
+"""Statements on a table with a legacy definition follow version 2.
 
 A cluster has legacy definitions, as after the restore of a d01c3c0 dump, and a new index on lower in another table.
 Expected: EXECUTE with lower or power in an argument gives what the statement gives with the argument written in it.

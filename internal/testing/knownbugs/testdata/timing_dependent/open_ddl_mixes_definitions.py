@@ -1,4 +1,4 @@
-"""Promise (docs/operations.md, "Legacy definitions"): statements and new definitions agree; only a restore brings both kinds together.
+"""Statements and new definitions agree; only a restore brings both kinds together.
 
 A transaction that has added a CHECK with a regular expression is open during `admin upgrade`. Before it commits, another session creates
 an index on lower(email) in another table. ORDEX_OLD is a build of d01c3c0.
