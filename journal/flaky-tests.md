@@ -39,3 +39,4 @@ threads than cores found the most, and is also among the fastest.
 | `TestAgainstPostgres/Pages`: 57,192 keys against 50,100 | The plan showed a hedge in each scan, and the keys of both replies can count. | Tests that bound keys set a hedge delay of a minute. |
 | 50 subqueries took 9 round trips against 8 | With the stores paused for 15 ms at a time, 110 executions took 7 to 10, with or without hedges. The count depends on the stores' speed. | The bound on a cluster is 20. The executor's test keeps 8, on simulated storage. |
 | None seen | Property tests drew new cases in each run (5,000 per property passed), and MinIO bound a port that had been released. | A fixed seed, and a reserved port. |
+| `TestExportOnOrdex` a third time: 12.7 MiB against 12 | The test read the allocated bytes after a collection, while the export still ran and made garbage. In one sample that was 1.5 MiB more than the collection had found live. d01c3c0 failed 1 of 10 runs with 12.1. | It takes the live bytes from the heap's goal, with the same limit. At most 10.8 MiB in 20 runs, against 11.5 in 20 before. |

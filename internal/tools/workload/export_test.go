@@ -92,7 +92,10 @@ func (f exportFixture) getLiveHeapBytes(t *testing.T) float64 {
 	}
 	metrics, err := f.FetchMetrics(t.Context(), f.gateway)
 	require.NoError(t, err)
-	return metrics["go_memstats_heap_alloc_bytes"]
+	// The heap's goal is twice what the collection found live. The allocated bytes would include the garbage that
+	// a running export has made since.
+	require.EqualValues(t, 100, metrics["go_gc_gogc_percent"])
+	return metrics["go_memstats_next_gc_bytes"] / 2
 }
 
 func (f exportFixture) testHeapStaysFlat(t *testing.T) {
