@@ -16,7 +16,7 @@ A leader resigns for its reserve only after it has been there for 5 s. An exhaus
 
 ## Test
 
-`TestDisksThatHoverAtTheirReserveKeepTheirLeaders` in replication. The skipped wait has no test, since it would have to assert speed.
+`TestDisksThatHoverAtTheirReserveKeepTheirLeaders` in replication, and `TestWritesSkipTheWaitForSpaceAfterOneHasTimedOut` in store.
 
 ## Cost
 

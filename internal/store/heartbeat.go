@@ -35,7 +35,7 @@ func (s *server) runHeartbeats(ctx context.Context) error {
 	watermarks := make(chan *storepb.CollectGarbageRequest, 1)
 	s.tasks.Go(func() { s.runMaintenance(ctx, watermarks) })
 	s.tasks.Go(func() { s.runVolumeProbes(ctx) })
-	sizes, lastLiveTime := map[uint32]groupSize{}, time.Now()
+	sizes, bypass := map[uint32]groupSize{}, bypassTimer{lastLiveTime: time.Now()}
 	for {
 		isDue := time.After(wait.GetAlignedDelay(metapb.HeartbeatInterval))
 		reply, err := s.sendHeartbeat(ctx, sizes)
@@ -46,10 +46,7 @@ func (s *server) runHeartbeats(ctx context.Context) error {
 		} else {
 			s.host.FollowInstructions(reply.Instructions)
 			s.host.SetBypassed(reply.IsBypassed)
-			if !reply.IsBypassed {
-				lastLiveTime = time.Now()
-			}
-			s.superviseBulkCalls(reply.IsBypassed && (s.host.IsStalled() || time.Since(lastLiveTime) > bulkCloseDelay))
+			s.superviseBulkCalls(bypass.recordReply(reply.IsBypassed, s.host.IsStalled()))
 			select {
 			case watermarks <- &storepb.CollectGarbageRequest{GcWatermark: reply.GcWatermark, UnpublishedIndexIds: reply.UnpublishedIndexIds}:
 			default:

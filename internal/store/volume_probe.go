@@ -33,20 +33,35 @@ func (s *server) runVolumeProbes(ctx context.Context) {
 		runs := probeFile{directory: filepath.Join(s.config.DataDirectory, runDirectory)}
 		defer data.close()
 		defer runs.close()
-		for range requests {
-			// A sync can delay those of the log. Outside jobs, a flush that blocks stalls the Host before writes suffer.
-			hasBulkCalls := len(s.listBulkConnections()) > 0
-			data.probe(hasBulkCalls)
-			if !hasBulkCalls {
-				continue
-			}
-			// Each probe takes a request, so that their durations do not add up.
-			if _, isOpen := <-requests; isOpen {
-				runs.probe(true)
-			}
-		}
+		serveProbes(requests, func() bool { return len(s.listBulkConnections()) > 0 }, data.probe, runs.probe)
 	}()
 	requestProbes(ctx, requests, s.host.SetDataBlocked)
+}
+
+// serveProbes runs one probe for each request, so that their durations do not add up.
+func serveProbes(requests <-chan struct{}, hasBulkCalls func() bool, probeData, probeRuns func(needsWrite bool)) {
+	for range requests {
+		// A sync can delay those of the log. Outside jobs, a flush that blocks stalls the Host before writes suffer.
+		isInJob := hasBulkCalls()
+		probeData(isInJob)
+		if !isInJob {
+			continue
+		}
+		if _, isOpen := <-requests; isOpen {
+			probeRuns(true)
+		}
+	}
+}
+
+// bypassTimer measures for how long meta has routed around the store.
+type bypassTimer struct{ lastLiveTime time.Time }
+
+// recordReply reports whether the store must close the calls of jobs.
+func (b *bypassTimer) recordReply(isBypassed, isLogBlocked bool) bool {
+	if !isBypassed {
+		b.lastLiveTime = time.Now()
+	}
+	return isBypassed && (isLogBlocked || time.Since(b.lastLiveTime) > bulkCloseDelay)
 }
 
 // requestProbes sends a request in each interval, and reports whether their receiver is blocked.

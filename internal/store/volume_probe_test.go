@@ -37,6 +37,44 @@ func TestOnlyAProbeThatDoesNotReturnCountsAsBlocked(t *testing.T) {
 	}
 }
 
+func TestSlowProbesOfTwoVolumesAreTimedApart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const syncDuration = 6500 * time.Millisecond
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		requests, wasBlocked := make(chan struct{}), false
+		go func() {
+			defer close(requests)
+			requestProbes(ctx, requests, func(isBlocked bool) { wasBlocked = wasBlocked || isBlocked })
+		}()
+		syncCounts := map[string]int{}
+		newProbe := func(directory string) func(bool) {
+			return func(needsWrite bool) {
+				require.True(t, needsWrite)
+				syncCounts[directory]++
+				time.Sleep(syncDuration)
+			}
+		}
+		serveProbes(requests, func() bool { return true }, newProbe(databaseDirectory), newProbe(runDirectory))
+		require.False(t, wasBlocked)
+		require.Greater(t, min(syncCounts[databaseDirectory], syncCounts[runDirectory]), 2)
+	})
+}
+
+func TestOnlyALastingBypassClosesTheCallsOfJobs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		timer := bypassTimer{lastLiveTime: time.Now()}
+		for range 5 {
+			time.Sleep(10 * time.Second)
+			require.False(t, timer.recordReply(true, false))
+			require.False(t, timer.recordReply(false, true))
+		}
+		require.True(t, timer.recordReply(true, true))
+		time.Sleep(16 * time.Second)
+		require.True(t, timer.recordReply(true, false))
+	})
+}
+
 func TestProbeLeavesNoFile(t *testing.T) {
 	probe := probeFile{directory: t.TempDir()}
 	defer probe.close()

@@ -51,7 +51,7 @@ func (s *server) admitWrite(w *write, request []byte) (writeConditions, error) {
 	use := getSpaceUse(writes)
 	conditions.needsCapacity = conditions.needsCapacity || hasManyWrites(writes)
 	if use == addsData && w.replica.LacksSpace() {
-		if !s.waitsForSpace(len(request)) {
+		if !s.waitsForSpace(len(request), 0) {
 			return conditions, errLacksSpace
 		}
 		conditions.needsCapacity = true
@@ -71,10 +71,13 @@ func (s *server) admitWrite(w *write, request []byte) (writeConditions, error) {
 	return conditions, nil
 }
 
-// waitsForSpace reports whether a prepare of sizeBytes waits before it is refused. Unresolved intents count with more space
-// than they will take, so a fast load can make a group look full for a moment. After one such wait has failed,
+// waitsForSpace reports whether a prepare of sizeBytes that has waited for elapsed waits on. Unresolved intents count with
+// more space than they will take, so a fast load can make a group look full for a moment. After one such wait has failed,
 // the others are skipped: writes that find no room to wait are repeated, so their waits would add up.
-func (s *server) waitsForSpace(sizeBytes int) bool {
+func (s *server) waitsForSpace(sizeBytes int, elapsed time.Duration) bool {
+	if elapsed > spaceTimeout {
+		s.spaceTimedOutAt.Store(new(time.Now()))
+	}
 	timedOutAt := s.spaceTimedOutAt.Load()
 	hasTimedOut := timedOutAt != nil && time.Since(*timedOutAt) < bulkWriteTimeout
 	return sizeBytes >= yieldingWriteBytes && !hasTimedOut && !s.space.Get().IsNearReserve()
@@ -158,10 +161,7 @@ func (s *server) proposeBulk(ctx context.Context, replica *replication.Replica, 
 	defer leaveWindow()
 	for start := time.Now(); s.db.WaitForCapacity(waitContext) == nil && waitContext.Err() == nil; {
 		if use == addsData && replica.LacksSpace() {
-			if time.Since(start) > spaceTimeout {
-				s.spaceTimedOutAt.Store(new(time.Now()))
-			}
-			if !s.waitsForSpace(len(command)) {
+			if !s.waitsForSpace(len(command), time.Since(start)) {
 				return replication.Position{}, nil, errLacksSpace
 			}
 		} else if use == usesNoSpace || !replica.IsLeader() || s.admitRate(replica, use, len(command)) {
