@@ -105,3 +105,21 @@ func TestPlacementIgnoresAStalledStore(t *testing.T) {
 	require.NoError(t, err)
 	require.Nil(t, reply.Instructions)
 }
+
+func TestGroupOfAStalledLeaderIsAvailable(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, Config{})
+	store := c.newClient()
+	heartbeat := c.newHeartbeat(store, 1)
+	heartbeat.IsStalled = true
+	heartbeat.Replicas.Replicas = []*replicationpb.ReplicaReport{{GroupId: 1, Term: 1, IsVoter: true, LeaderNodeId: 1, VoterNodeIds: []uint32{1, 2, 3}}}
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		_, err := store.SendHeartbeat(c.newContext(), heartbeat)
+		require.NoError(t, err)
+		status, err := store.GetClusterStatus(c.newContext())
+		require.NoError(t, err)
+		require.NotEmpty(t, status.Groups)
+		require.EqualValues(t, 1, status.Groups[0].LeaderStoreId)
+		require.False(t, status.Groups[0].Record.IsUnavailable)
+	}, testTimeout, 20*time.Millisecond)
+}

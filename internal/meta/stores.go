@@ -142,8 +142,9 @@ func (l *leader) recordHeartbeat(_ context.Context, request *metapb.HeartbeatReq
 		Hints:               l.buildHints(),
 	}
 	reply.IsBypassed = !l.stores.isLive(view.Topology, store.Id, time.Now())
-	// For placement a stalled store is silent, so its replicas are replaced after the repair delay.
-	if !request.IsStalled {
+	if request.IsStalled {
+		l.supervisor.HandleStalledReport(store.Id, request.Replicas)
+	} else {
 		reply.Instructions = l.supervisor.HandleReport(store.Id, request.Replicas)
 	}
 	return reply, nil

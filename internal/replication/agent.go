@@ -19,7 +19,7 @@ func (r *Replica) buildReport() *replicationpb.ReplicaReport {
 		GroupId: r.groupID, ReplicaId: current.replicaID, Epoch: current.configuration.getEpoch(), Term: current.term,
 		RecordVersion: r.assignment.Load().GetRecordVersion(), IsVoter: current.configuration.isVoter, LeaderNodeId: current.leader.ID,
 	}
-	if r.needsNewEpoch.Load() {
+	if r.needsNewEpoch.Load() || r.host.IsStalled() {
 		report.LeaderNodeId = 0
 		return report
 	}

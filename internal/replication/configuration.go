@@ -26,6 +26,8 @@ type peerHealth struct {
 	contactTick atomic.Int64
 	// hasLog is the value of Member.HasLog.
 	hasLog atomic.Bool
+	// isLeftBehind is true while the follower gets no entries for lack of space.
+	isLeftBehind atomic.Bool
 	// isDisconnected is true from the loss of the connection until the next answer.
 	isDisconnected atomic.Bool
 	// hasSlowDisk also stands for the other reasons against a successor: damage, and no contact with meta.

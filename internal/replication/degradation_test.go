@@ -3,6 +3,7 @@ package replication_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -173,6 +174,45 @@ func TestLeaderKnowsTheLeastHeadroomOfLiveMembers(t *testing.T) {
 	})
 }
 
+func TestFollowerThatGetsNoEntriesDoesNotLimitTheRate(t *testing.T) {
+	for name, usedPercent := range map[string]uint64{"withheld entries": 99, "refused snapshot": 96} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, func(t *testing.T, c *cluster) {
+				leader, followers := c.findLeaderMachine(1), c.listFollowers(1)
+				full := followers[0]
+				c.crash(full)
+				c.writeValues(1, 500)
+				time.Sleep(5 * time.Second)
+				full.disk.usedPercent.Store(usedPercent)
+				c.start(full)
+				time.Sleep(5 * time.Second)
+				for range 20 {
+					assert.Equal(t, leader.disk.getUsage().GetHeadroomBytes(), getReplica(leader, 1).GetHeadroomBytes())
+					time.Sleep(time.Second)
+				}
+				full.disk.usedPercent.Store(90)
+				time.Sleep(10 * time.Second)
+				assert.Equal(t, full.disk.getUsage().GetHeadroomBytes(), getReplica(leader, 1).GetHeadroomBytes())
+				full.disk.usedPercent.Store(0)
+			})
+		})
+	}
+}
+
+func TestExhaustedVoterLimitsTheRateOnlyIfAQuorumNeedsIt(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		leader, followers := c.findLeaderMachine(1), c.listFollowers(1)
+		followers[0].disk.usedPercent.Store(99)
+		time.Sleep(3 * time.Second)
+		assert.Equal(t, leader.disk.getUsage().GetHeadroomBytes(), getReplica(leader, 1).GetHeadroomBytes())
+		c.crash(followers[1])
+		time.Sleep(5 * time.Second)
+		assert.Equal(t, followers[0].disk.getUsage().GetHeadroomBytes(), getReplica(leader, 1).GetHeadroomBytes())
+		c.start(followers[1])
+		followers[0].disk.usedPercent.Store(0)
+	})
+}
+
 // Every member of an undersized meta is slow while it leads, and only then.
 func TestOverloadedMetaKeepsItsLeader(t *testing.T) {
 	runScenario(t, 3, func(t *testing.T, c *cluster) {
@@ -273,6 +313,9 @@ func TestReplicaWithBlockedDiskNamesNoLeader(t *testing.T) {
 				time.Sleep(blockDuration / 2)
 				blocked.disk.syncDelay.Store(0)
 				assert.False(t, replica.IsLeader())
+				for _, report := range blocked.process.Load().host.BuildReport().GetReplicas() {
+					assert.Empty(t, report.GetVoterNodeIds(), "meta would take the report for a leader's")
+				}
 				_, _, err := replica.Propose(t.Context(), []byte("refused"))
 				assert.Equal(t, &replication.NotLeaderError{GroupID: 1}, err)
 				c.writeValues(1, 1)
@@ -337,4 +380,26 @@ func TestLeaderWithBlockedDataResignsOnlyToABetterStore(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSlowReplicaReadsItsBacklogFromTheDisk(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		const entryCount, entryBytes, applyDelay = 20, 200 << 10, 5 * time.Second
+		time.Sleep(10 * time.Second)
+		leader, followers := getReplica(c.findLeaderMachine(1), 1), c.listFollowers(1)
+		slow, fast := followers[0].disk, followers[1].disk
+		slow.readCount.Store(0)
+		fast.readCount.Store(0)
+		slow.getMachine(1).applyDelay.Store(int64(applyDelay))
+		for range entryCount {
+			_, _, err := leader.Propose(t.Context(), fmt.Append(nil, "value", c.nextValue.Add(1), strings.Repeat(" ", entryBytes)))
+			assert.NoError(t, err)
+			time.Sleep(10 * time.Millisecond)
+		}
+		slow.getMachine(1).applyDelay.Store(0)
+		time.Sleep(2 * applyDelay)
+		assert.Equal(t, fast.getMachine(1).getState(), slow.getMachine(1).getState())
+		assert.Greater(t, slow.readCount.Load(), int64(entryCount/2))
+		assert.Zero(t, fast.readCount.Load())
+	})
 }

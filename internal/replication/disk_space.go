@@ -111,15 +111,21 @@ func (r *Replica) hasEveryQuorumAt(level diskLevel) bool {
 }
 
 // GetHeadroomBytes returns, on a leader, the least diskspace.Usage.GetHeadroomBytes of the group's responsive
-// members, or 0 if it is unknown.
+// members that keep up, or 0 if it is unknown.
 func (r *Replica) GetHeadroomBytes() uint64 {
 	leastBytes := r.host.headroomBytes.Load()
 	for _, follower := range r.getStatus().configuration.peers {
-		if headroomBytes := follower.headroomBytes.Load(); headroomBytes != 0 && r.host.isResponsive(follower) {
+		if headroomBytes := follower.headroomBytes.Load(); headroomBytes != 0 && r.host.isResponsive(follower) && follower.limitsRate() {
 			leastBytes = min(leastBytes, headroomBytes)
 		}
 	}
 	return leastBytes
+}
+
+// limitsRate is false for a follower that is too full to keep up. A learner at its reserve counts as such even before
+// it refuses a snapshot, since meta replaces it after each refusal.
+func (p *peer) limitsRate() bool {
+	return p.diskLevel.Load() == diskHasSpace || !p.isLearner && !p.isLeftBehind.Load()
 }
 
 // A follower logs at most these parts of its headroom at once and per tick, which is four times a leader's rate.

@@ -96,6 +96,7 @@ func (m *member) handleLeaderTick() {
 	m.stale.Store(m.findStaleReplica())
 	m.needsNewEpoch.Store(m.cannotAdmitJoiners())
 	for _, follower := range m.configuration.peers {
+		follower.isLeftBehind.Store(m.cannotCatchUp(follower))
 		hasLog := m.getMatchIndex(follower) >= l.inheritedIndex && l.snapshots[follower.replicaID] == nil && !m.withholdsEntries(follower)
 		if follower.hasLog.Swap(hasLog) != hasLog {
 			signal(m.host.reportNeeded)

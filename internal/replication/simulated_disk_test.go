@@ -30,6 +30,8 @@ type listMachine struct {
 	mutex            sync.Mutex
 	current, durable listState
 	counters         *machineCounters
+	// applyDelay is the duration of a call of Apply in nanoseconds.
+	applyDelay atomic.Int64
 }
 
 type machineCounters struct{ restoreCount, wipeCount atomic.Int64 }
@@ -45,6 +47,7 @@ func (m *listMachine) GetAppliedPosition() replication.Position { return m.getSt
 func (*listMachine) PredictClusterID([][]byte) uint64 { return 0 }
 
 func (m *listMachine) Apply(entries []replication.Entry) error {
+	time.Sleep(time.Duration(m.applyDelay.Load()))
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for i, entry := range entries {
@@ -116,6 +119,7 @@ type disk struct {
 	// syncDelay is the duration of an fsync in nanoseconds.
 	syncDelay atomic.Int64
 	syncCount atomic.Int64
+	readCount atomic.Int64
 	isFull    atomic.Bool
 	// usedPercent is only reported. The reserve is 5%.
 	usedPercent atomic.Uint64
@@ -133,6 +137,9 @@ func (d *disk) getFileSystem() vfs.FS {
 		if operation.Kind == errorfs.OpFileSyncData {
 			d.syncCount.Add(1)
 			time.Sleep(200*time.Microsecond + time.Duration(d.syncDelay.Load()))
+		}
+		if operation.Kind == errorfs.OpFileReadAt {
+			d.readCount.Add(1)
 		}
 		if operation.Kind == errorfs.OpFileWriteAt && d.isFull.Load() {
 			return errDiskFull

@@ -62,7 +62,7 @@ func (s *storeState) getNode() replication.Node {
 type groupState struct {
 	record   *replicationpb.GroupRecord
 	observed *observedGroup
-	// leader is the leader's report if it has seen record, or nil.
+	// leader is the leader's report if its store is live and has seen record, or nil.
 	leader *replicationpb.ReplicaReport
 	// assigned lists the stores that the group has once its move has finished.
 	assigned       []*storeState
@@ -117,8 +117,8 @@ func newLayout(stores []Store, records []*replicationpb.GroupRecord, seen *obser
 }
 
 func (g *groupState) findLeader(seen *observations, now time.Time) {
-	_, leader := seen.findLeader(g.observed, now)
-	if leader.GetEpoch() == g.record.GetEpoch() && leader.GetRecordVersion() == g.record.GetVersion() {
+	storeID, leader := seen.findLeader(g.observed, now)
+	if seen.isLive(storeID, now) && leader.GetEpoch() == g.record.GetEpoch() && leader.GetRecordVersion() == g.record.GetVersion() {
 		g.leader = leader
 	}
 	seen.updateStall(g.observed, now)

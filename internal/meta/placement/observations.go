@@ -21,8 +21,9 @@ type observations struct {
 }
 
 type observedStore struct {
-	report     *replicationpb.StoreReport
-	reportTime time.Time
+	report *replicationpb.StoreReport
+	// reportTime, unlike contactTime, leaves out the reports that the store sent while it was stalled.
+	reportTime, contactTime time.Time
 	// liveSince is the first report after the last silence.
 	liveSince time.Time
 }
@@ -74,17 +75,25 @@ func (o *observations) getGroup(groupID uint32) *observedGroup {
 // addReport reports whether the heartbeat brings news.
 func (o *observations) addReport(storeID uint32, report *replicationpb.StoreReport, now time.Time) bool {
 	wasLive := o.isLive(storeID, now)
+	hasChanged := o.recordReplicas(storeID, report, now)
+	store := o.stores[storeID]
+	store.reportTime = now
+	if !wasLive {
+		store.liveSince = now
+	}
+	return hasChanged || !wasLive
+}
+
+// recordReplicas reports whether the store's replicas have changed. It does not make the store live.
+func (o *observations) recordReplicas(storeID uint32, report *replicationpb.StoreReport, now time.Time) bool {
 	store := o.stores[storeID]
 	if store == nil {
 		store = &observedStore{}
 		o.stores[storeID] = store
 	}
-	store.reportTime = now
-	if !wasLive {
-		store.liveSince = now
-	}
+	store.contactTime = now
 	if proto.Equal(store.report, report) {
-		return !wasLive
+		return false
 	}
 	for _, replica := range store.report.GetReplicas() {
 		delete(o.getGroup(replica.GetGroupId()).reports, storeID)
@@ -103,16 +112,16 @@ func (o *observations) isLive(storeID uint32, now time.Time) bool {
 
 // getSilenceStart returns the time of a store's last report, or else the start of observation.
 func (o *observations) getSilenceStart(storeID uint32) time.Time {
-	if store := o.stores[storeID]; store != nil {
+	if store := o.stores[storeID]; store != nil && !store.reportTime.IsZero() {
 		return store.reportTime
 	}
 	return o.startTime
 }
 
-// findLeader returns the current report of the leader with the highest term, or nil.
+// findLeader returns the current report of the leader with the highest term, or nil. Its store may be stalled.
 func (o *observations) findLeader(group *observedGroup, now time.Time) (storeID uint32, leader *replicationpb.ReplicaReport) {
 	for candidateID, report := range group.reports {
-		if len(report.GetVoterNodeIds()) > 0 && report.GetTerm() > leader.GetTerm() && o.isLive(candidateID, now) {
+		if len(report.GetVoterNodeIds()) > 0 && report.GetTerm() > leader.GetTerm() && now.Sub(o.stores[candidateID].contactTime) < reportTimeout {
 			storeID, leader = candidateID, report
 		}
 	}

@@ -33,6 +33,8 @@ type fleet struct {
 	diskBytes     map[uint32]uint64
 	// holdsMoves keeps moves from completing.
 	holdsMoves bool
+	// Stores with IDs up to stalledCount are stalled, and still lead their groups.
+	stalledCount uint32
 
 	stores    []Store
 	isSilent  map[uint32]bool
@@ -97,7 +99,9 @@ func (f *fleet) deliverReports() {
 		}
 	}
 	for _, store := range f.stores {
-		if !f.isSilent[store.ID] {
+		if store.ID <= f.stalledCount {
+			f.seen.recordReplicas(store.ID, &reports[store.ID], f.now)
+		} else if !f.isSilent[store.ID] {
 			f.seen.addReport(store.ID, &reports[store.ID], f.now)
 		}
 	}
@@ -236,5 +240,21 @@ func BenchmarkIdleRound(b *testing.B) {
 	f := newFleet(1000, 3)
 	for b.Loop() {
 		f.buildLayout().planUpdates(0)
+	}
+}
+
+func TestStalledStoresKeepTheirGroupsAvailableAndAreReplaced(t *testing.T) {
+	f := newFleet(3, 3)
+	f.stalledCount = 3
+	f.runUntilIdle()
+	for _, group := range f.buildLayout().groups {
+		assert.False(t, group.record.GetIsUnavailable())
+		assert.False(t, group.observed.isLost)
+	}
+	f.stalledCount = 1
+	f.addStore(f.stores[0].Zone)
+	f.runUntilIdle()
+	for _, group := range f.buildLayout().groups {
+		assert.NotContains(t, listStoreIDs(group.assigned), uint32(1))
 	}
 }

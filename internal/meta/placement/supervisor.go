@@ -135,6 +135,16 @@ func (s *Supervisor) HandleReport(storeID uint32, report *replicationpb.StoreRep
 	return s.assignments.buildInstructions(storeID, report)
 }
 
+// HandleStalledReport records the heartbeat of a store whose disk blocks. The store counts as silent, so its replicas
+// are replaced after the repair delay, but a group that it still leads is available.
+func (s *Supervisor) HandleStalledReport(storeID uint32, report *replicationpb.StoreReport) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.observations.recordReplicas(storeID, report, time.Now()) {
+		s.requestRound()
+	}
+}
+
 // GetGroupStatus returns the last reported state of a group.
 func (s *Supervisor) GetGroupStatus(groupID uint32) GroupStatus {
 	s.mutex.Lock()
