@@ -97,3 +97,11 @@ DELETE FROM people WHERE id IN (7, 8)
 SELECT * FROM people ORDER BY id
 SELECT * FROM reviews ORDER BY id
 SELECT * FROM remarks ORDER BY review_id
+-- The number of actions that are repeated row by row has no limit.
+CREATE TABLE workers (id int PRIMARY KEY); INSERT INTO workers SELECT generate_series(1, 1100)
+CREATE TABLE duties (reviewer_id int UNIQUE REFERENCES workers ON DELETE RESTRICT, owner_id int UNIQUE REFERENCES workers ON DELETE CASCADE)
+INSERT INTO duties VALUES (2, 1), (1100, 1099), (1098, NULL)
+DELETE FROM workers
+DELETE FROM duties WHERE owner_id IS NULL
+DELETE FROM workers
+SELECT (SELECT count(*) FROM workers), count(*) FROM duties
