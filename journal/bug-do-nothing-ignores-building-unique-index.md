@@ -2,5 +2,11 @@
 
 - **Found by:** An independent tester of the core (a model).
 - **Symptom:** A duplicate in that index gives 23505.
-- **Open:** The index is maintained, but is no arbiter. Making it one would scan the table for every insert.
-- **Test:** `do_nothing_ignores_building_unique_index.py` in testing/knownbugs, an expected failure.
+- **Cause:** Writers maintain the index, but it is no arbiter, since it lacks entries until the build ends.
+- **Fix:** After such a duplicate the statement releases its locks, waits until the index is public or removed, and restarts.
+  A statement that cannot restart gets 40001. So does one whose transaction has already used the table, since the build's
+  next step fails that transaction anyway.
+- **Test:** `TestDoNothingFollowsOutcomeOfIndexBuild` in `sql/mutation`.
+- **Cost:** A statement with a duplicate waits for the build, or for `lock_timeout`, and polls meta every 100 ms. Others do not wait.
+- **Rejected:** Skipping the row at once loses it if the build fails. PostgreSQL's source does that for `CONCURRENTLY`, but a plain
+  `CREATE INDEX` makes writers wait, and Ordex builds both alike. Waiting before every such statement would stop writers without a duplicate.

@@ -8,5 +8,4 @@
   that are still in the plan, and restarts if one has changed.
 - **Test:** `sql/mutation/testdata/on_conflict.sql`, and `sql/transaction/testdata/locks.txt`.
 - **Cost:** Two more encodings of each arbiter key, only if RETURNING can fail or has a side effect. Not timed.
-- **Remains:** A subquery in RETURNING that reads a table runs for a window of rows ahead of the writes, so it can still run for
-  such a row.
+- **Later:** [Subqueries that read a table](bug-returning-subquery-runs-for-skipped-row.md) needed another fix.

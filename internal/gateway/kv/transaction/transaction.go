@@ -167,6 +167,9 @@ func (t *Transaction) Fail(err error) error {
 	return err
 }
 
+// GetError returns the error that Fail has recorded, or nil.
+func (t *Transaction) GetError() error { return t.err }
+
 // FlushIfFull starts preparing the buffer if it is large. It blocks only to bound memory.
 func (t *Transaction) FlushIfFull(ctx context.Context) error {
 	if t.err == nil && t.buffers.getSizeBytes() >= flushThresholdBytes && t.waitForTasks(ctx, maxFlushCount-1) == nil {

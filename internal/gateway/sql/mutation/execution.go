@@ -18,13 +18,21 @@ const (
 	maxReusedBytes   = 4 << 10
 )
 
+// StatementHost is the Host of an Execution.
+type StatementHost interface {
+	Host
+	// ExpectEntry fails the statement with 40001 unless, once key is locked, its latest value starts with valuePrefix. It copies both.
+	ExpectEntry(key, valuePrefix []byte)
+}
+
 // Execution applies the output rows of an INSERT, UPDATE, DELETE or SELECT ... FOR UPDATE. It is reused
 // from statement to statement.
 type Execution struct {
 	Writer
-	statement *planner.Statement
-	table     *Table
-	context   *expr.Context
+	statement     *planner.Statement
+	table         *Table
+	context       *expr.Context
+	statementHost StatementHost
 	// writtenKeys has the arbiter keys that an INSERT ... ON CONFLICT has written or, with false, vacated. The
 	// plan does not see them, since a statement does not read its own writes.
 	writtenKeys     map[string]bool
@@ -34,8 +42,9 @@ type Execution struct {
 }
 
 // Begin starts statement. table is its compiled target, or nil if it has no Mutation.
-func (e *Execution) Begin(sink Sink, statement *planner.Statement, table *Table, ctx *expr.Context) {
-	e.Sink, e.context = sink, ctx
+func (e *Execution) Begin(sink Sink, host StatementHost, statement *planner.Statement, table *Table, ctx *expr.Context) {
+	e.Sink, e.statementHost, e.context = sink, host, ctx
+	e.SetHost(host)
 	e.statement, e.table = statement, table
 }
 
@@ -86,12 +95,14 @@ func (e *Execution) writeRow(mutation *planner.Mutation, row []types.Datum, isUp
 func (e *Execution) resolveConflict(mutation *planner.Mutation, row []types.Datum) (isAffected bool, err error) {
 	clause := mutation.OnConflict
 	proposedRow := row[clause.ProposedOffset:]
-	e.untrackKeys(mutation, row)
+	action := planner.ConflictAction(row[clause.ActionOffset].Int())
+	if clause.IsUpdate || action == planner.InsertRow {
+		e.untrackKeys(mutation, row)
+	}
 	if err := e.table.CheckRow(e.context, proposedRow); err != nil {
 		return false, err
 	}
-	action := planner.ConflictAction(row[clause.ActionOffset].Int())
-	isRepeated := e.hasWrittenKey(clause.Arbiters, proposedRow)
+	isRepeated := action == planner.SkipRepeatedRow || e.hasWrittenKey(clause.Arbiters, proposedRow)
 	switch {
 	case isRepeated && clause.IsUpdate:
 		return false, sqlerror.New(pgerrcode.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time").
@@ -142,6 +153,19 @@ func (e *Execution) TrackKey(index *catalog.Index, row []types.Datum) (isUnwritt
 	}
 	e.trackedKeys[string(e.key)] = true
 	return !e.writtenKeys[string(e.key)]
+}
+
+// ReserveKeys implements planner.ConflictTracker.
+func (e *Execution) ReserveKeys(arbiters []*catalog.Index, row []types.Datum) (isReserved bool) {
+	for _, index := range arbiters {
+		if e.encodeUniqueKey(index, row) && (e.writtenKeys[string(e.key)] || e.trackedKeys[string(e.key)]) {
+			return false
+		}
+	}
+	for _, index := range arbiters {
+		e.TrackKey(index, row)
+	}
+	return true
 }
 
 func (e *Execution) untrackKeys(mutation *planner.Mutation, row []types.Datum) {

@@ -47,13 +47,22 @@ func (e *Execution) lockUniqueEntries(lock planner.RowLock, row []types.Datum) {
 	for i, position := range lock.ListKeyPositions() {
 		tableRow[position] = row[lock.KeyOffset+i]
 	}
-	mode := storepb.LockMode_LOCK_MODE_SHARE
-	if e.Sink.RestartsOnConflict() {
-		// The entry's lock is new, so any version restarts the statement. This mode waits for no update of an included column.
-		mode = storepb.LockMode_LOCK_MODE_KEY_SHARE
-	}
 	for _, index := range lock.UniqueIndexes {
 		e.key, _ = index.Layout.AppendKey(e.key[:0], tableRow)
+		// This mode waits for no update of an included column. The entry's lock is new, so any version restarts a statement that can restart.
+		mode := storepb.LockMode_LOCK_MODE_KEY_SHARE
+		switch {
+		case e.Sink.RestartsOnConflict():
+		case len(index.Layout.StoredColumns) == 0:
+			// Every version of such an entry is a change of the key.
+			mode = storepb.LockMode_LOCK_MODE_SHARE
+		default:
+			// The fields before the included columns identify the row.
+			layout := *index.Layout
+			layout.StoredColumns = nil
+			e.value = layout.AppendValue(e.value[:0], tableRow)
+			e.statementHost.ExpectEntry(e.key, e.value)
+		}
 		e.lockKey(mode, lock.WaitPolicy != planner.NoWait)
 	}
 }

@@ -1,10 +1,13 @@
 package planner
 
 import (
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
 
@@ -18,6 +21,9 @@ func (b *binder) bindOnConflict(s *scope, node *pg.InsertStmt, table *logical.Ta
 	if err != nil {
 		return nil, err
 	}
+	conflict.HasBuildingArbiter = clause.Infer == nil && slices.ContainsFunc(table.Indexes, func(index *catalog.Index) bool {
+		return index.Unique && index.State == catalog.IndexBuilding
+	})
 	// Only DO NOTHING can have several arbiters.
 	var matches []expr.Expr
 	for i, index := range conflict.Arbiters {
@@ -60,15 +66,25 @@ func (b *binder) bindOnConflict(s *scope, node *pg.InsertStmt, table *logical.Ta
 	if err != nil {
 		return nil, err
 	}
-	returningScope := s.withRowVersions(table.Table, oldRow, newRow).withGuard(b.newConflictGuard(s, isWritten, func() (expr.Expr, error) {
-		test, err := trackProposedRow(conflict.Arbiters, proposed)
-		if err != nil || !conflict.IsUpdate {
-			return test, err
+	reservesKeys := false
+	buildGuard := b.newConflictGuard(s, isWritten, func() (expr.Expr, error) {
+		if conflict.IsUpdate {
+			return expr.NewCase(nil, []expr.Expr{hasConflict}, []expr.Expr{trackExistingRow(table)}, trackRow(conflict.Arbiters[0], listExpressions(proposed)))
 		}
-		return expr.NewCase(nil, []expr.Expr{hasConflict}, []expr.Expr{trackExistingRow(table)}, test)
-	}))
-	if err := b.bindReturning(returningScope, node.ReturningList, statement); err != nil {
+		reservesKeys = true
+		return &keyTest{"reserved", ConflictTracker.ReserveKeys, conflict.Arbiters, listExpressions(proposed)}, nil
+	})
+	if err := b.bindReturning(s.withRowVersions(table.Table, oldRow, newRow).withGuard(buildGuard), node.ReturningList, statement); err != nil {
 		return nil, err
+	}
+	if reservesKeys {
+		// The guard decides which of two rows with one key is inserted, so the order of the later steps does not matter.
+		_, isReserved, _ := buildGuard() // It returns the guard that RETURNING has built.
+		action, err = expr.NewCase(nil, []expr.Expr{isReserved, isWritten}, []expr.Expr{newAction(InsertRow), newAction(SkipRepeatedRow)}, newAction(SkipRow))
+		if err != nil {
+			return nil, err
+		}
+		actionColumn = b.slots.Define(s.query, "final action", action)
 	}
 	mutation := &Mutation{Table: table.Table, OldOffset: NoOffset, NewOffset: b.addOutput(newRow...), OnConflict: conflict}
 	conflict.ProposedOffset = mutation.NewOffset

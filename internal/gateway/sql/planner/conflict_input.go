@@ -37,13 +37,12 @@ func trackExistingRow(table *logical.Table) expr.Expr {
 	for _, position := range index.ListKeyPositions() {
 		row[position] = table.GetColumn(position)
 	}
-	return &keyTest{"unwritten", ConflictTracker.TrackKey, index, row}
+	return trackRow(index, row)
 }
 
-func trackProposedRow(arbiters []*catalog.Index, proposed tableRow) (expr.Expr, error) {
-	tests := []expr.Expr{expr.NewBoolean(true)}
-	for _, index := range arbiters {
-		tests = append(tests, &keyTest{"unwritten", ConflictTracker.TrackKey, index, listExpressions(proposed)})
+func trackRow(index *catalog.Index, row []expr.Expr) expr.Expr {
+	trackKey := func(tracker ConflictTracker, indexes []*catalog.Index, row []types.Datum) bool {
+		return tracker.TrackKey(indexes[0], row)
 	}
-	return expr.NewAnd(tests...)
+	return &keyTest{"unwritten", trackKey, []*catalog.Index{index}, row}
 }

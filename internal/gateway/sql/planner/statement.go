@@ -79,6 +79,8 @@ type Mutation struct {
 type OnConflict struct {
 	Arbiters []*catalog.Index
 	IsUpdate bool
+	// HasBuildingArbiter reports that the clause has no target, and that a unique index, which Arbiters omits, is being built.
+	HasBuildingArbiter bool
 	// ProposedOffset locates the row proposed for insertion, which must satisfy the NOT NULL and
 	// CHECK constraints whatever the action.
 	ProposedOffset int
@@ -98,6 +100,8 @@ const (
 	UpdateRow
 	// SkipRow neither writes, counts nor returns the row.
 	SkipRow
+	// SkipRepeatedRow is SkipRow for a row whose key another row of a DO NOTHING has reserved.
+	SkipRepeatedRow
 )
 
 // RowLock locates the primary key of a row to lock.

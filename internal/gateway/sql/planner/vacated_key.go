@@ -19,19 +19,22 @@ type ConflictTracker interface {
 	// TrackKey precedes expressions whose error stands only if no other transaction is changing the key of row in index.
 	// It reports false if an earlier row of the statement has written that key.
 	TrackKey(index *catalog.Index, row []types.Datum) (isUnwritten bool)
+	// ReserveKeys is TrackKey for all arbiters of a DO NOTHING. It reports false, and tracks nothing, if an earlier row
+	// has written or reserved one of the keys. Otherwise row must be inserted.
+	ReserveKeys(arbiters []*catalog.Index, row []types.Datum) (isReserved bool)
 }
 
-// keyTest asks the ConflictTracker about the key of row in index. It is true without a tracker.
+// keyTest asks the ConflictTracker about the keys of row in indexes. It is true without a tracker.
 type keyTest struct {
-	name  string
-	test  func(ConflictTracker, *catalog.Index, []types.Datum) bool
-	index *catalog.Index
-	row   []expr.Expr
+	name    string
+	test    func(ConflictTracker, []*catalog.Index, []types.Datum) bool
+	indexes []*catalog.Index
+	row     []expr.Expr
 }
 
 // isKeyStillTaken is false for a proposed row whose conflict an earlier row of the statement has removed.
-func isKeyStillTaken(tracker ConflictTracker, index *catalog.Index, row []types.Datum) bool {
-	return !tracker.IsKeyVacated(index, row)
+func isKeyStillTaken(tracker ConflictTracker, indexes []*catalog.Index, row []types.Datum) bool {
+	return !tracker.IsKeyVacated(indexes[0], row)
 }
 
 func assignsKey(clause *pg.OnConflictClause, table *catalog.Table, index *catalog.Index) bool {
@@ -44,7 +47,7 @@ func assignsKey(clause *pg.OnConflictClause, table *catalog.Table, index *catalo
 // excludeVacatedKeys turns hadConflict, which describes the table before the statement, into the condition
 // that the conflict remains. It also returns the conflicting row, which is otherwise NULL.
 func (b *binder) excludeVacatedKeys(s *scope, table *logical.Table, index *catalog.Index, proposed tableRow, hadConflict expr.Expr) (expr.Expr, tableRow, error) {
-	isTaken := &keyTest{"still_taken", isKeyStillTaken, index, listExpressions(proposed)}
+	isTaken := &keyTest{"still_taken", isKeyStillTaken, []*catalog.Index{index}, listExpressions(proposed)}
 	condition, err := expr.NewAnd(hadConflict, isTaken)
 	if err != nil {
 		return nil, nil, err
@@ -62,23 +65,25 @@ func (b *binder) excludeVacatedKeys(s *scope, table *logical.Table, index *catal
 
 func (k *keyTest) Eval(ctx *expr.Context, row []types.Datum) (_ types.Datum, err error) {
 	values := make([]types.Datum, len(k.row))
-	for _, position := range k.index.Layout.ListInputColumns() {
-		values[position], err = k.row[position].Eval(ctx, row)
-		if err != nil {
-			return types.Null, err
+	for _, index := range k.indexes {
+		for _, position := range index.Layout.ListInputColumns() {
+			values[position], err = k.row[position].Eval(ctx, row)
+			if err != nil {
+				return types.Null, err
+			}
 		}
 	}
 	tracker, isTracked := ctx.Session.(ConflictTracker)
-	return types.NewBool(!isTracked || k.test(tracker, k.index, values)), nil
+	return types.NewBool(!isTracked || k.test(tracker, k.indexes, values)), nil
 }
 
-func (k *keyTest) String() string        { return k.name + "(" + k.index.Name + ")" }
+func (k *keyTest) String() string        { return k.name + "(" + k.indexes[0].Name + ")" }
 func (k *keyTest) Type() types.Type      { return types.Bool }
 func (k *keyTest) Operands() []expr.Expr { return k.row }
 func (k *keyTest) HasSideEffect()        {}
 
 func (k *keyTest) WithOperands(operands []expr.Expr) expr.Expr {
-	return &keyTest{k.name, k.test, k.index, operands}
+	return &keyTest{k.name, k.test, k.indexes, operands}
 }
 
 func listExpressions(row tableRow) (values []expr.Expr) {

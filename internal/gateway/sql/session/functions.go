@@ -68,6 +68,10 @@ func (h functionHost) TrackKey(index *catalog.Index, row []types.Datum) bool {
 	return h.execution.TrackKey(index, row)
 }
 
+func (h functionHost) ReserveKeys(arbiters []*catalog.Index, row []types.Datum) bool {
+	return h.execution.ReserveKeys(arbiters, row)
+}
+
 func (h functionHost) ListSettings() [][2]string { return h.settings.Current.List() }
 
 func (h functionHost) ListSessions() ([]*metapb.Session, error) {

@@ -87,8 +87,7 @@ func (p *portal) runWrites(plan *cachedPlan, holdsRows, isLast bool) error {
 		return err
 	}
 	execution := &p.execution
-	execution.Begin(p.transaction.GetWrites(), plan.Statement, plan.Compiled.target, &p.context)
-	execution.SetHost(functionHost{p.components})
+	execution.Begin(p.transaction.GetWrites(), functionHost{p.components}, plan.Statement, plan.Compiled.target, &p.context)
 	defer execution.End()
 	if plan.Mutation != nil {
 		execution.Observer = p.transaction.ObserveRows(plan.Mutation.Table)
@@ -100,7 +99,7 @@ func (p *portal) runWrites(plan *cachedPlan, holdsRows, isLast bool) error {
 			err = p.applyRow(execution, row, holdsRows)
 		}
 		if err != nil {
-			return p.confirmRowError(plan, err)
+			return p.deferDuplicate(plan, p.confirmRowError(plan, err))
 		}
 		if err := p.backend.GetCancellation(); err != nil {
 			return err
@@ -112,8 +111,29 @@ func (p *portal) runWrites(plan *cachedPlan, holdsRows, isLast bool) error {
 		if isFirstRow && !p.isInternal && len(plan.Locks) == 0 {
 			p.transaction.GetWrites().ForgetStatementTables()
 		}
-		return p.endWrites(isLast)
+		return p.endPlanWrites(plan, isLast)
 	}
+}
+
+// endPlanWrites is endWrites with the steps that need the outcome of the writes before the commit.
+func (p *portal) endPlanWrites(plan *cachedPlan, isLast bool) error {
+	if err := p.endWrites(isLast && !p.transaction.HasExpectedEntries() && !hasBuildingArbiter(plan)); err != nil {
+		return p.deferDuplicate(plan, err)
+	}
+	return p.transaction.CheckExpectedEntries(p.getContext())
+}
+
+func hasBuildingArbiter(plan *cachedPlan) bool {
+	return plan.Mutation != nil && plan.Mutation.OnConflict != nil && plan.Mutation.OnConflict.HasBuildingArbiter
+}
+
+// deferDuplicate converts the duplicate of a DO NOTHING without a target, which only an index that is being built can
+// cause. The row is to be skipped if that build succeeds, and to be inserted if it fails.
+func (p *portal) deferDuplicate(plan *cachedPlan, err error) error {
+	if !hasBuildingArbiter(plan) {
+		return err
+	}
+	return p.transaction.DeferDuplicate(plan.Mutation.Table, err)
 }
 
 // confirmRowError follows the error of a statement that may have computed from rows whose locks are only buffered. It takes
@@ -161,6 +181,11 @@ func (p *portal) endWrites(isLast bool) error {
 
 // ReserveWrites implements mutation.Host.
 func (h functionHost) ReserveWrites() error { return h.transaction.ReserveWriteMemory(h.getContext()) }
+
+// ExpectEntry implements mutation.StatementHost.
+func (h functionHost) ExpectEntry(key, valuePrefix []byte) {
+	h.transaction.ExpectEntry(key, valuePrefix)
+}
 
 // LockRows implements planner.LockTaker.
 func (h functionHost) LockRows(locks []planner.RowLock, rows [][]types.Datum, maxCount int) ([]int, error) {

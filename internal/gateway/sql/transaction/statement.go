@@ -14,6 +14,11 @@ type statementStart struct {
 	writtenBytes, writtenRowCount int
 	copiedTables                  []copiedTable
 	foreignKeys                   foreignkey.Queue
+	// usedTableCount is the length of writtenTables.
+	usedTableCount int
+	// expectedEntries and awaitedBuild belong to the current attempt of a statement that writes.
+	expectedEntries expectedEntries
+	awaitedBuild    *indexBuild
 	// These two describe the current attempt of a query. The lock is that of a table or a sequence.
 	readCatalog      *kv.Catalog
 	hasWaitedForLock bool
@@ -27,6 +32,7 @@ func (t *Transaction) BeginStatement() {
 	t.statement = statementStart{
 		isFirst: !t.isSnapshotUsed, writtenBytes: t.writtenBytes, writtenRowCount: t.writtenRowCount,
 		copiedTables: t.copiedTables, foreignKeys: t.foreignKeys, lockedTableIDs: t.statement.lockedTableIDs[:0],
+		usedTableCount: len(t.writtenTables),
 	}
 	t.keyChanges = nil
 }
@@ -34,6 +40,7 @@ func (t *Transaction) BeginStatement() {
 // EndStatement follows a statement, whatever its outcome. Its query is closed, or has detached its reader.
 func (t *Transaction) EndStatement() {
 	t.ResumeUpdates()
+	t.statement.expectedEntries = expectedEntries{}
 	if t.advisoryLocks != nil {
 		t.advisoryLocks.ReleaseUnused()
 	}
@@ -64,6 +71,7 @@ func (t *Transaction) MayChangeSnapshot() bool {
 func (t *Transaction) BeginWrites(options kv.Statement) {
 	options.MayChangeSnapshot, options.IsLastOfSnapshot = t.MayChangeSnapshot(), t.hasSnapshotPerStatement()
 	options.LockTimeout = t.settings.Current.LockTimeout
+	t.statement.expectedEntries = expectedEntries{}
 	t.GetWrites().BeginStatement(options)
 }
 
@@ -77,5 +85,8 @@ func (t *Transaction) RestartStatement(ctx context.Context) error {
 	if t.MayChangeSnapshot() {
 		t.dropSnapshot()
 	}
-	return t.writes.RestartStatement(ctx)
+	if err := t.writes.RestartStatement(ctx); err != nil {
+		return err
+	}
+	return t.waitForIndexBuild(ctx)
 }

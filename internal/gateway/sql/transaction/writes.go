@@ -81,7 +81,7 @@ func (t *Transaction) AccountWrites(ctx context.Context, byteCount int) error {
 // ReserveWriteMemory grows writeMemory to the size of the buffers. Before it fills more than half of the pool, it waits for
 // the running flushes and reuses their memory, which waiting for the pool would never free.
 func (t *Transaction) ReserveWriteMemory(ctx context.Context) error {
-	pool, keyBytes := t.services.Pool, t.keyChanges.GetSizeBytes()+t.foreignKeys.GetSizeBytes()
+	pool, keyBytes := t.services.Pool, t.keyChanges.GetSizeBytes()+t.foreignKeys.GetSizeBytes()+t.statement.expectedEntries.sizeBytes
 	missingBytes := t.writes.GetSizeBytes() + keyBytes - t.writeMemory.GetReservedBytes()
 	if missingBytes > 0 && pool.GetReservedBytes()+int64(missingBytes) > pool.GetLimitBytes()/2 {
 		if err := t.writes.WaitForFlushes(ctx); err != nil {

@@ -22,3 +22,9 @@ INSERT INTO sizes VALUES (6, 'g', 0) ON CONFLICT DO NOTHING RETURNING 10 / size
 INSERT INTO sizes VALUES (1, 'a', 2), (7, 'h', 2) ON CONFLICT (id) DO UPDATE SET size = (SELECT sizes.size + excluded.size) RETURNING 14 / size
 INSERT INTO sizes VALUES (8, 'i', 2), (8, 'j', 2) ON CONFLICT (id) DO UPDATE SET size = 1 RETURNING 14 / size
 SELECT * FROM sizes ORDER BY id
+-- A subquery of RETURNING does not run for a row that an earlier row displaces.
+CREATE TABLE crates (id int PRIMARY KEY, code int UNIQUE, size int); CREATE TABLE loads (id int PRIMARY KEY, total int)
+INSERT INTO loads SELECT n, 10 FROM generate_series(1, 3000) n; INSERT INTO crates VALUES (9, 9, 1)
+INSERT INTO crates VALUES (1, 1, 5), (1, 2, 0), (2, 1, 0), (2, 2, 2), (9, 3, 0), (3, 3, 1), (4, NULL, 1), (5, NULL, 1) ON CONFLICT DO NOTHING RETURNING id, (SELECT total / size FROM loads WHERE loads.id = crates.id)
+INSERT INTO crates SELECT 10 + n / 3, NULL, CASE WHEN n % 3 = 0 THEN 5 ELSE 0 END FROM generate_series(0, 5999) n ON CONFLICT (id) DO NOTHING RETURNING EXISTS (SELECT FROM loads WHERE loads.id = crates.id AND total / size = 2)
+SELECT count(*), sum(size), sum(code) FROM crates

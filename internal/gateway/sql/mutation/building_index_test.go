@@ -1,0 +1,37 @@
+package mutation_test
+
+import (
+	"sync"
+	"testing"
+
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
+)
+
+func TestDoNothingFollowsOutcomeOfIndexBuild(t *testing.T) {
+	c := sqltest.StartCluster(t)
+	builder, writer, observer := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1]), sqltest.Connect(t, c.DSNs[1])
+	writer.MustRun("SET default_transaction_isolation = 'read committed'")
+	for _, test := range []struct{ secondCode, buildResult, insertResult, rowCount string }{
+		{"2", "CREATE INDEX", "INSERT 0 1", "3"}, {"1", "ERROR 23505", "INSERT 0 2", "4"},
+	} {
+		observer.MustRun("DROP TABLE IF EXISTS items; CREATE TABLE items (id int PRIMARY KEY, code int); INSERT INTO items VALUES (1, 1), (2, " + test.secondCode + ")")
+		writer.MustRun("BEGIN")
+		// With the stores paused, the build stops after it has added the index, and the insert after it has been planned.
+		for _, store := range c.Stores {
+			store.Pause()
+		}
+		var statements sync.WaitGroup
+		statements.Go(func() { builder.Expect("CREATE UNIQUE INDEX ON items (code)", test.buildResult) })
+		observer.WaitUntil("SELECT building_index_count FROM ordex_tables WHERE name = 'items'", "1")
+		statements.Go(func() {
+			writer.Expect("INSERT INTO items VALUES (3, 9), (4, 9) ON CONFLICT DO NOTHING", test.insertResult)
+		})
+		observer.WaitUntil("SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query LIKE 'INSERT%'", "1")
+		for _, store := range c.Stores {
+			store.Resume()
+		}
+		statements.Wait()
+		writer.Expect("COMMIT", "COMMIT")
+		observer.Expect("SELECT count(*) FROM items", test.rowCount)
+	}
+}
