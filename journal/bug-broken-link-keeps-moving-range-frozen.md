@@ -6,3 +6,4 @@
 - **Fix.** The source [uses the destination's stores as relays](bug-create-index-stalls-on-one-broken-link.md), and the destination those of the
   source, from which it fetches files.
 - **Test.** `TestMoveCrossesABrokenLinkBetweenLeaders`.
+- **Cost.** One more network hop for each request of a move, only while the direct link is broken. Not timed.

@@ -18,3 +18,5 @@ An independent reader of the documents (a model) listed 14 pairs of statements i
 | The SQL is that of PostgreSQL 18, and the reported version is 17 | Both hold, and the document says so. |
 | `fleet` needs every host in the certificate | Both hold: it collects metrics, which deployment.md lists as a reason. |
 | The HAProxy example relied on timeouts that are off | Its comment changed. Keepalives end the connections of dead peers. |
+
+The changes of documents cost nothing at run time. Each linked file has the cost of its change of the system.

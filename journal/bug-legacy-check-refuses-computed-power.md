@@ -5,3 +5,4 @@
 - **Cause:** Statements followed old indexes, but not old constraints.
 - **Fix:** [One variant of the functions for the whole catalog](bug-lookup-scans-table-beside-legacy-index.md).
 - **Test:** `TestLegacyDefinitionsKeepTheirMeaningBesideRevisedOnes`.
+- **Cost:** While one legacy definition remains, the whole cluster [keeps the former results](bug-legacy-index-keeps-former-results.md) for rare input. Not timed.

@@ -5,3 +5,4 @@
 - **Cause:** The stored tree has only the folded constant, whose last digit changed.
 - **Fix:** [One variant of the functions for the whole catalog](bug-lookup-scans-table-beside-legacy-index.md). It reads the text of each definition.
 - **Test:** `TestLegacyDefinitionsKeepTheirMeaningBesideRevisedOnes`.
+- **Cost:** While one legacy definition remains, the whole cluster [keeps the former results](bug-legacy-index-keeps-former-results.md) for rare input. Not timed.

@@ -5,3 +5,4 @@
 - **Cause:** The new index made `username` a legacy column, whose unique index was revised.
 - **Fix:** [One variant of the functions for the whole catalog](bug-lookup-scans-table-beside-legacy-index.md).
 - **Test:** `TestLegacyDefinitionsKeepTheirMeaningBesideRevisedOnes`.
+- **Cost:** While one legacy definition remains, the whole cluster [keeps the former results](bug-legacy-index-keeps-former-results.md) for rare input. Not timed.

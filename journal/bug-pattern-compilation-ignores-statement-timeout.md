@@ -5,4 +5,5 @@
 - **Cause:** Go's parser folds the case of every character of every class, and cannot be interrupted.
 - **Fix:** Patterns spell out their cases, so Go folds nothing. Under the legacy rules, each distinct bracket expression is folded once, after a cancellation point.
 - **Test:** `TestFoldingOfBracketsIsInterruptible`, `TestFoldedBracketsKeepTheirMeaning`.
+- **Cost:** A case-insensitive pattern is longer once its cases are spelled out. Not timed.
 - **Remains:** Under the legacy rules, the brackets after a malformed one are folded in one step.

@@ -5,3 +5,4 @@
 - **Cause:** One call on a column with an old index changed all calls of the statement.
 - **Fix:** [One variant of the functions for the whole catalog](bug-lookup-scans-table-beside-legacy-index.md).
 - **Test:** `TestLegacyDefinitionsKeepTheirMeaningBesideRevisedOnes`.
+- **Cost:** While one legacy definition remains, the whole cluster [keeps the former results](bug-legacy-index-keeps-former-results.md) for rare input. Not timed.

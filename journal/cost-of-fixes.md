@@ -43,4 +43,18 @@ Here the CPU per read shows no cost. In two runs f760856 met the limits only up 
 
 ## From disk
 
-Not measured.
+`ordex bench disk --queries 'peak.*reads/s' --connections 32 --server-cores 4 --max-cache-warmup 1s --duration 3s --repeats 1 --disk-data-dir DIR`, on an otherwise idle
+virtual machine with 32 AMD EPYC cores. The commits alternated, each on data that it had loaded in its first run. No run is omitted. CPU includes the kernel's threads.
+
+| `peak` | d01c3c0 | 0cb5dde |
+| --- | --- | --- |
+| At saturation, CPU µs per read | 801; 994; 760; 883 | 842; 777; 880; 839 |
+| At saturation, reads/s | 2,590; 2,010; 2,640; 2,320 | 2,300; 2,500; 2,250; 2,390 |
+| The same for PostgreSQL with direct I/O in that run | 2,090; 2,150; 2,500; 2,120 | 1,890; 2,160; 1,920; 1,910 |
+| At 20% of PostgreSQL's rate, CPU µs per read | 1,490; 1,620; 1,200; 1,490 | 1,610; 1,510; 1,690; 1,560 |
+| At 50% | 1,170; 1,220; 1,020; 1,020 | 1,200; 1,140; 1,300; 1,130 |
+| At 80% | 972; 1,050; 875; 964 | 1,070; 971; 1,090; 1,120 |
+| At 80%, p99 ms | 10; 26; 13; 11 | 13; 11; 11; 12 |
+
+At saturation the medians of CPU are equal. Below it those of 0cb5dde are 6 to 12% higher, with overlapping ranges. Its offered rates were about 10% lower,
+and a lower rate costs more per read, so these runs neither show nor exclude a cost of that size.
