@@ -98,3 +98,13 @@ func TestRestoreOfTableWithSchemaInItsName(t *testing.T) {
 	require.NoError(t, err)
 	client.Expect(`TABLE "public.z"`, "1")
 }
+
+func TestNewNameOfTableCannotBeThatOfEnum(t *testing.T) {
+	t.Parallel()
+	client, options := backUpNewCluster(t, "CREATE TYPE state AS ENUM ('open'); CREATE TABLE orders (state state)")
+	client.MustRun("DROP TABLE orders; DROP TYPE state; CREATE TYPE stage AS ENUM ()")
+	for _, name := range []string{"stage", "state"} {
+		_, err := Restore(t.Context(), options, Selection{TableName: "orders", NewTableName: name})
+		require.ErrorContains(t, err, `type "`+name+`" already exists`)
+	}
+}

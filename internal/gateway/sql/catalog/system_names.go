@@ -32,3 +32,8 @@ var postgresRelationNames = strings.Fields(`
 func isSystemRelationName(name string) bool {
 	return systemRelationNames[name] || strings.HasPrefix(name, "pg_") && slices.Contains(postgresRelationNames, name)
 }
+
+// IsSystemColumnName reports whether every table of PostgreSQL has a column with the name.
+func IsSystemColumnName(name string) bool {
+	return slices.Contains([]string{"tableoid", "cmax", "xmax", "cmin", "xmin", "ctid"}, name)
+}

@@ -1,15 +1,11 @@
 package ddl
 
 import (
-	"slices"
-
 	"github.com/jackc/pgerrcode"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
-
-var postgresSystemColumnNames = []string{"tableoid", "cmax", "xmax", "cmin", "xmin", "ctid"}
 
 // refuseReservedName returns the error for a name that would keep PostgreSQL from loading a dump. Earlier releases
 // accepted such names, so the load of a dump does too.
@@ -21,7 +17,7 @@ func (s *statement) refuseReservedName(cause *sqlerror.Error) error {
 }
 
 func (s *statement) checkColumnName(name string) error {
-	if !slices.Contains(postgresSystemColumnNames, name) {
+	if !catalog.IsSystemColumnName(name) {
 		return nil
 	}
 	return s.refuseReservedName(sqlerror.Newf(pgerrcode.DuplicateColumn, `column name "%s" conflicts with a system column name`, name))

@@ -29,7 +29,9 @@ type restoredCatalog struct {
 	// requiredIDs are the objects of saved from which selectObjects starts.
 	requiredIDs []uint32
 	// isPartial reports that only one table, and what it needs, is restored.
-	isPartial   bool
+	isPartial bool
+	// isRenamed reports that this table has a new name.
+	isRenamed   bool
 	omittedKeys []backup.ForeignKey
 	settings    map[string]string
 	warnings    []string
@@ -75,6 +77,7 @@ func selectRestoredEntries(manifest *bulkpb.Manifest, tableName, newTableName st
 		})
 	}
 	if newTableName != "" {
+		restored.isRenamed = newTableName != table.Name
 		renameRestoredTable(table, newTableName)
 	}
 	return restored, nil
@@ -132,10 +135,24 @@ func renameRestoredTable(table *catalog.Table, name string) {
 	}
 }
 
+// checkNewName is checkTypeNamespace for a renamed table, beside the enums of schema and those that are restored with it.
+func (r *restoredCatalog) checkNewName(schema *catalog.Catalog) error {
+	if !r.isRenamed {
+		return nil
+	}
+	table := r.tables[0]
+	if schema.HasName(catalog.KindType, table.GetKey()) || slices.ContainsFunc(r.objects, func(object *catalog.Object) bool {
+		return object.Kind == catalog.KindType && object.Schema == table.Schema && object.Name == table.Name
+	}) {
+		return catalog.KindType.NewDuplicateError(table.Name)
+	}
+	return nil
+}
+
 // assignRestoredIDs gives the restored entries IDs of this cluster, and maps their old index IDs to the new ones. An index
 // keeps its ID if the cluster has never used it, because its files can then be attached without being rewritten.
 func (m *Manager) assignRestoredIDs(ctx context.Context, schema *catalog.Catalog, restored *restoredCatalog) (map[uint32]uint32, error) {
-	if err := cmp.Or(restored.selectObjects(schema), restored.checkNames(schema)); err != nil {
+	if err := cmp.Or(restored.selectObjects(schema), restored.checkNames(schema), restored.checkNewName(schema)); err != nil {
 		return nil, err
 	}
 	newIDs := map[uint32]uint32{}
@@ -223,7 +240,7 @@ func (m *Manager) assignRestoredIDs(ctx context.Context, schema *catalog.Catalog
 func (r *restoredCatalog) buildChange(s *statement, snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
 	schema := s.schema
 	reservations, err := r.reserveReusedObjects(s)
-	errs := cmp.Or(err, r.checkNames(schema))
+	errs := cmp.Or(err, r.checkNames(schema), r.checkNewName(schema))
 	change := &metapb.CatalogChange{Tables: reservations}
 	s.addCounterChanges(change)
 	for _, table := range r.tables {

@@ -90,6 +90,24 @@ func (o *Objects) findRelationOID(text string) int64 {
 	return findKey(classNames, name)
 }
 
+// IsMissingRelation reports whether a cast of text to regclass fails, and text cannot name a system relation of PostgreSQL.
+func IsMissingRelation(schema *catalog.Catalog, text string) bool {
+	schemaName, name, _ := catalog.SplitQualifiedName(text)
+	if IsSystemSchema(schemaName) || schemaName == "" && strings.HasPrefix(name, "pg_") || text == "-" {
+		return false
+	}
+	_, err := (&Objects{catalog: schema}).lookUpOID("regclass", types.NewText(text), false)
+	return err != nil
+}
+
+// forOperand returns the objects in which a cast looks up operand.
+func (o *Objects) forOperand(operand expr.Expr) *Objects {
+	if o.LiteralCatalog == nil || operand.Type() != types.Unknown {
+		return o
+	}
+	return &Objects{catalog: o.LiteralCatalog, relationIndex: o.relationIndex}
+}
+
 func (o *Objects) findRelationName(oid int64) string {
 	if found, isFound := o.byOID[oid]; isFound {
 		return o.catalog.FormatVisibleName(found.table.entry, found.getName())
@@ -163,14 +181,14 @@ func (o *Objects) NewOIDCast(typeName string, operand expr.Expr) (expr.Expr, err
 
 // NewArrayCast casts an array of names to one of an identifier type, which evaluates to the OIDs.
 func (o *Objects) NewArrayCast(typeName string, operand expr.Expr) (expr.Expr, error) {
-	checkUsage := o.newUsageCheck(typeName)
+	checkUsage, source := o.newUsageCheck(typeName), o.forOperand(operand)
 	return expr.NewSessionCall(typeName, types.OID.Array(), []types.Type{types.Text.Array()}, []expr.Expr{operand}, func(ctx *expr.Context, values []types.Datum) (types.Datum, error) {
 		if values[0].IsNull() {
 			return types.Null, nil
 		}
 		var oids []types.Datum
 		for name := range values[0].Elements() {
-			oid, err := o.lookUpOID(typeName, name, false)
+			oid, err := source.lookUpOID(typeName, name, false)
 			if err := cmp.Or(err, checkUsage(ctx, name, oid)); err != nil {
 				return types.Null, err
 			}
@@ -195,9 +213,12 @@ func (o *Objects) lookUpOID(typeName string, name types.Datum, isOptional bool) 
 }
 
 func (o *Objects) newOIDLookup(typeName string, name expr.Expr, isOptional bool) (expr.Expr, error) {
-	checkUsage := o.newUsageCheck(typeName)
+	checkUsage, source := o.newUsageCheck(typeName), o
+	if !isOptional { // The argument of a function such as to_regclass is text.
+		source = o.forOperand(name)
+	}
 	call, err := expr.NewSessionCall(typeName, types.OID, []types.Type{types.Text}, []expr.Expr{name}, func(ctx *expr.Context, values []types.Datum) (types.Datum, error) {
-		oid, err := o.lookUpOID(typeName, values[0], isOptional)
+		oid, err := source.lookUpOID(typeName, values[0], isOptional)
 		return oid, cmp.Or(err, checkUsage(ctx, values[0], oid))
 	})
 	if err != nil {

@@ -30,6 +30,8 @@ var functions = map[string]function{
 	"pg_relation_is_publishable": newConstantFunction(types.Bool, types.NewBool(false), types.OID),
 	"pg_tablespace_location":     newConstantFunction(types.Text, types.NewText(""), types.OID),
 	"pg_encoding_to_char":        newConstantFunction(types.Text, types.NewText("UTF8"), types.Int4),
+	"getdatabaseencoding":        newConstantFunction(types.Text, types.NewText("UTF8")),
+	"pg_char_to_encoding":        {types.Int4, []types.Type{types.Text}, findEncodingID},
 	"pg_get_userbyid": {types.Text, []types.Type{types.OID}, func(objects *Objects, values []types.Datum) types.Datum {
 		return types.NewText(cmp.Or(getRoleName(objects.catalog, ConvertOIDToID(values[0].Int())), fmt.Sprintf("unknown (OID=%d)", values[0].Int())))
 	}},
@@ -118,6 +120,15 @@ func (o *Objects) NewCall(name string, arguments []expr.Expr) (expr.Expr, error)
 		}
 		return evaluate(values)
 	})
+}
+
+// findEncodingID implements pg_char_to_encoding for the only encoding of a database.
+func findEncodingID(_ *Objects, values []types.Datum) types.Datum {
+	const utf8ID = 6
+	if strings.EqualFold(strings.ReplaceAll(values[0].Text(), "-", ""), "UTF8") {
+		return newInt(utf8ID)
+	}
+	return newInt(-1)
 }
 
 func formatSize(_ *Objects, values []types.Datum) types.Datum {

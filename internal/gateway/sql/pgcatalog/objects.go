@@ -103,6 +103,8 @@ type Objects struct {
 	*relationIndex
 	// IsInStoredText spares the reader of a view the privileges that its names need.
 	IsInStoredText bool
+	// LiteralCatalog, if set, has the search path for the literals that a view casts to an identifier type.
+	LiteralCatalog *catalog.Catalog
 	// hasISOIntervals is the IntervalStyle of the session that scans a relation.
 	hasISOIntervals bool
 	// columnNumber, unless it is 0, is that of the only attribute that the scan needs.

@@ -19,8 +19,8 @@ var relations = map[string]*Relation{
 	"pg_auth_members": membersRelation,
 	"pg_tablespace":   newConstantRelation("oid oid 1663, spcname text pg_default, spcowner oid 10", row{}),
 	"pg_am":           newConstantRelation("oid oid, amname text btree", row{"oid": newInt(btreeOID)}),
-	"pg_collation": newConstantRelation("oid oid, collname text, collnamespace oid 11, collisdeterministic bool t",
-		row{"oid": newInt(collationOIDs["C"]), "collname": types.NewText("C")}, row{"oid": newInt(collationOIDs["POSIX"]), "collname": types.NewText("POSIX")}),
+	"pg_collation": newConstantRelation(`oid oid, collname text, collnamespace oid 11, collprovider text c, collisdeterministic bool t, collencoding int4 -1,
+		collcollate text, collctype text, colllocale text, collicurules text`, describeCollation("C"), describeCollation("POSIX")),
 	"pg_opclass": operatorClassesRelation,
 	"pg_type":    typeRelation,
 	"pg_enum":    enumRelation,
@@ -109,4 +109,9 @@ func listScriptStatements(objects *Objects, ctx *expr.Context) ([]catalog.Script
 		err = ctx.Reserve(len(statements[i].Text))
 	}
 	return statements, err
+}
+
+func describeCollation(name string) row {
+	text := types.NewText(name)
+	return row{"oid": newInt(collationOIDs[name]), "collname": text, "collcollate": text, "collctype": text}
 }

@@ -86,6 +86,7 @@ type source struct {
 	// isNullable marks the inner side of an outer join.
 	isNullable                bool
 	isFunction, isFullyJoined bool
+	isSystemRelation          bool
 	// outerJoin is the innermost inner side of an outer join that contains the item, or nil.
 	outerJoin *logical.Query
 	// marker, unless nil, is NULL where the item has no row.
@@ -206,6 +207,9 @@ func (b *binder) bindColumnReference(s *scope, node *pg.ColumnRef) (expr.Expr, e
 		return b.markLocation(value, node.Location), nil
 	}
 	if len(names) > 1 {
+		if item, _ := s.findSource(names[:len(names)-1], node.Location); item != nil && item.isSystemRelation && catalog.IsSystemColumnName(names[len(names)-1]) {
+			return nil, newUnsupportedError(node.Location, "the system column "+names[len(names)-1])
+		}
 		return nil, newError(node.Location, pgerrcode.UndefinedColumn, "column %s does not exist", strings.Join(names[len(names)-2:], "."))
 	}
 	if item, err := s.findSource(names, node.Location); err == nil {

@@ -28,6 +28,8 @@ type storedText struct {
 	isBeingDefined bool
 	// qualifications qualify the names in the syntax tree. They run after binding, which compares parts of that tree.
 	qualifications []func()
+	// sessionCatalog is set inside a view, and has the search path of its reader.
+	sessionCatalog *catalog.Catalog
 	// owner is set inside a view, unless isInspected.
 	owner *catalog.Principal
 	// isInspected marks a view that a schema change binds only to learn about it, whatever privileges its owner has.
@@ -36,6 +38,14 @@ type storedText struct {
 	starTargets map[*pg.ColumnRef][]*pg.Node
 	// dependentKeys has the results of recordDependentKeys, and is nil like starTargets.
 	dependentKeys map[*pg.SelectStmt][]*pg.Node
+}
+
+// getSessionCatalog returns the catalog by which catalog functions look up and format names while a statement runs.
+func (b *binder) getSessionCatalog() *catalog.Catalog {
+	if b.stored == nil {
+		return b.catalog
+	}
+	return cmp.Or(b.stored.sessionCatalog, b.catalog)
 }
 
 // resolveRelation returns the table, view or sequence that node names and, in stored text, its dependency.
@@ -176,11 +186,12 @@ func (b *binder) bindView(s *scope, view *catalog.Object) (*source, error) {
 	}(b.catalog, b.stored, b.options.Literals, b.hasLegacySyntax)
 	// No stored value depends on a view, so its functions follow the rules of the statement, and can use the same indexes.
 	b.hasLegacySyntax = !view.View.IsRevised
+	sessionCatalog := b.getSessionCatalog()
 	b.catalog = new(*b.catalog)
 	b.catalog.SearchPath = view.View.SearchPath
 	// The locations in the view's tree are not those of the statement's literals.
 	b.options.Literals = nil
-	b.stored = &storedText{dependencies: view.Dependencies, isInspected: b.stored != nil && b.stored.isInspected}
+	b.stored = &storedText{dependencies: view.Dependencies, sessionCatalog: sessionCatalog, isInspected: b.stored != nil && b.stored.isInspected}
 	if !b.stored.isInspected {
 		b.stored.owner = b.catalog.NewPrincipal(view.GetOwnerID())
 	}

@@ -33,8 +33,8 @@ func (b *binder) bindSystemRelation(s *scope, node *pg.RangeVar) (*source, error
 }
 
 func (b *binder) addVirtualTable(s *scope, node *pg.RangeVar, relation *pgcatalog.Relation) (*source, error) {
-	scan := &pgcatalog.Scan{Name: node.Relname, Relation: relation, Objects: pgcatalog.GetObjects(b.catalog)}
-	item := &source{name: node.Relname}
+	scan := &pgcatalog.Scan{Name: node.Relname, Relation: relation, Objects: pgcatalog.GetObjects(b.getSessionCatalog())}
+	item := &source{name: node.Relname, isSystemRelation: true}
 	if node.Alias == nil {
 		item.schemaName = cmp.Or(node.Schemaname, pgcatalog.SchemaName)
 	}
@@ -57,7 +57,7 @@ func (b *binder) bindSystemCall(s *scope, nodes []*pg.Node, newCall func(*pgcata
 	if err != nil {
 		return nil, err
 	}
-	b.systemObjects = pgcatalog.GetObjects(b.catalog)
-	b.systemObjects.IsInStoredText = b.stored != nil
+	b.systemObjects = pgcatalog.GetObjects(b.getSessionCatalog())
+	b.systemObjects.IsInStoredText, b.systemObjects.LiteralCatalog = b.stored != nil, b.catalog
 	return newCall(b.systemObjects, arguments)
 }
