@@ -2,5 +2,7 @@
 
 - **Found by:** An independent tester of [legacy definitions](bug-go-unicode-rules-differ-from-postgres.md) (a model).
 - **Symptom:** If an old and a new table both have a default such as `upper(...)` on a column of one name, the restore makes the new table legacy. Its lookups by `lower(email)` then scan.
-- **Open:** The dump's key of a default lacks the schema and the table. No fix was tried.
-- **Test:** `dump_makes_new_default_legacy.py` in testing/knownbugs, an expected failure.
+- **Cause:** The dump's key of a default had only the name of its column.
+- **Fix:** The key has the schema, the table and the column, and differs from that of an index or CHECK. Names in keys are quoted, so that a dot in one is not ambiguous.
+- **Test:** `TestDefaultsOfSameColumnNameKeepTheirMarks`.
+- **Cost:** None. No release has written the former key.

@@ -2,5 +2,7 @@
 
 - **Found by:** An independent tester of [legacy definitions](bug-go-unicode-rules-differ-from-postgres.md) (a model).
 - **Symptom:** In a catalog with both kinds of definitions, a lookup misses a row with a letter of Unicode 16, and a CHECK with `power` refuses its own expression.
-- **Open:** Arguments follow the catalog, and the statement follows its table. No fix was tried.
-- **Test:** `execute_argument_disagrees_with_legacy_table.py` in testing/knownbugs, an expected failure.
+- **Cause:** Arguments followed the catalog, and the statement followed its table.
+- **Fix:** A plan records its variants of the functions, and the arguments are bound with those.
+- **Test:** `TestArgumentOfExecuteFollowsTableOfStatement`.
+- **Cost:** An EXECUTE with such a function in an argument looks its plan up twice. Not timed.

@@ -5,4 +5,4 @@
 - **Cause:** The literal had become a dependency, which the check for cycles counts.
 - **Fix:** A literal that would close a cycle gets no dependency, and is looked up at each use, as on d01c3c0.
 - **Test:** `TestViewThatNamesItselfIsRestored`.
-- **Cost:** Such a literal does not follow a rename, and PostgreSQL refuses that view in a dump, which `ordex dump` reports.
+- **Cost:** Such a literal does not follow a rename.

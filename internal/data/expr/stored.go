@@ -22,6 +22,8 @@ type Stored struct {
 	Flag bool `json:"flag,omitempty"`
 	// IsRevised marks a node that does not follow its LegacyRules, or a call from RefuseHostZone.
 	IsRevised bool `json:"revised,omitempty"`
+	// RefusesHostZone marks a call from RefuseHostZone that follows its LegacyRules.
+	RefusesHostZone bool `json:"refuses_host_zone,omitempty"`
 	// Position is that of a column, whose type the table gives.
 	Position int `json:"position,omitempty"`
 	// Type is that of a constant, a cast or an array. Value is the packed constant.
@@ -97,7 +99,7 @@ func Encode(node Expr) (stored Stored) {
 		stored.IsRevised = node.function.refusesHostZone
 	}
 	if rule, isLegacy := GetRule(node); rule != 0 {
-		stored.IsRevised = !isLegacy
+		stored.IsRevised, stored.RefusesHostZone = !isLegacy, isLegacy && stored.IsRevised
 	}
 	for _, operand := range node.Operands() {
 		stored.Operands = append(stored.Operands, Encode(operand))
@@ -152,7 +154,7 @@ func (s Stored) Build(columnTypes []types.Type) (_ Expr, err error) {
 		return NewCast(operands[0], dataType, Explicit)
 	case s.Kind == "function":
 		call, err := s.getRules().buildStoredFunction(s.Name, operands)
-		if s.IsRevised {
+		if s.IsRevised || s.RefusesHostZone {
 			call = refuseHostZoneInCall(call)
 		}
 		return call, err

@@ -108,10 +108,11 @@ func Write(ctx context.Context, dsn string, destination io.Writer) (rowCount int
 			return 0, err
 		}
 	}
-	for _, query := range []string{finalConstraintsQuery, "SELECT statement FROM pg_catalog.ordex_dump_statements WHERE is_after_tables"} {
-		if err := writeStatements(ctx, connection, output, query); err != nil {
-			return 0, fmt.Errorf("dump constraints and objects: %w", err)
-		}
+	if err := writeStatements(ctx, connection, output, finalConstraintsQuery); err != nil {
+		return 0, fmt.Errorf("dump constraints: %w", err)
+	}
+	if err := writeFinalObjects(ctx, connection, output); err != nil {
+		return 0, fmt.Errorf("dump objects: %w", err)
 	}
 	if err := writeSequenceValues(ctx, connection, output); err != nil {
 		return 0, fmt.Errorf("dump sequences: %w", err)

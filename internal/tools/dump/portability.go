@@ -3,15 +3,8 @@ package dump
 import (
 	"context"
 	"log/slog"
-	"slices"
 
-	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
-	pg "github.com/pganalyze/pg_query_go/v6"
-
-	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
-	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
-	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 )
 
 // unportableObjectsQuery describes the objects that Ordex accepts and PostgreSQL refuses, however a dump spells them.
@@ -37,48 +30,5 @@ func reportUnportableObjects(ctx context.Context, connection *pgx.Conn) error {
 	for _, object := range objects {
 		reportUnportableObject(object.Name, object.Value)
 	}
-	if err != nil {
-		return err
-	}
-	return reportUnresolvedLiterals(ctx, connection)
-}
-
-// reportUnresolvedLiterals finds the views that cast a name to regclass before the dump has created its relation.
-func reportUnresolvedLiterals(ctx context.Context, connection *pgx.Conn) error {
-	rows, _ := connection.Query(ctx, "SELECT statement FROM pg_catalog.ordex_dump_statements WHERE starts_with(statement, 'CREATE VIEW ')")
-	statements, err := pgx.CollectRows(rows, pgx.RowTo[string])
-	if err != nil {
-		return err
-	}
-	laterViews := map[objectName]bool{}
-	for _, statement := range slices.Backward(statements) {
-		tree, err := pg.Parse(statement)
-		if err != nil {
-			return err
-		}
-		_, view := getCreatedObject(tree.Stmts[0].Stmt)
-		laterViews[view] = true
-		for _, literal := range listRegclassLiterals(tree.Stmts[0].Stmt) {
-			relation := objectName{kind: relationKind}
-			err := runInSavepoint(ctx, connection, func() error {
-				return connection.QueryRow(ctx, `SELECT nspname::text, relname::text FROM pg_catalog.pg_class c
-					JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE c.oid = $1::text::regclass`, literal).Scan(&relation.schema, &relation.name)
-			})
-			if laterViews[relation] || sqlclient.GetSQLState(err) == pgerrcode.UndefinedTable {
-				reportUnportableObject("view "+catalog.FormatQualifiedName(view.schema, view.name), "relation "+literal+" does not exist when it is created")
-			}
-		}
-	}
-	return nil
-}
-
-func listRegclassLiterals(root *pg.Node) (literals []string) {
-	syntaxtree.Walk(root, func(node *pg.Node) bool {
-		literal, typeName := node.GetTypeCast().GetArg().GetAConst().GetSval(), node.GetTypeCast().GetTypeName()
-		if literal != nil && len(typeName.ArrayBounds) == 0 && typeName.Names[len(typeName.Names)-1].GetString_().GetSval() == "regclass" {
-			literals = append(literals, literal.Sval)
-		}
-		return true
-	})
-	return literals
+	return err
 }

@@ -161,8 +161,29 @@ func TestRowThatAddedColumnEnlargedIsRestored(t *testing.T) {
 	for i := range 5 {
 		client.MustRun(fmt.Sprintf("ALTER TABLE documents ADD appendix_%d text DEFAULT repeat('c', 900000)", i))
 	}
-	_, err := Write(t.Context(), dsn, io.Discard)
-	require.ErrorContains(t, err, "a restore accepts at most")
+	dumpAndRestore(t, dsn, "DROP TABLE documents")
+	client.Expect("SELECT length(body), length(appendix_4) FROM documents", "4194200|900000")
+
+	const addition = "ALTER TABLE documents ADD %s text DEFAULT repeat('d', 5000000)"
+	client.MustRun(fmt.Sprintf(addition, "notes"))
+	client.Expect(fmt.Sprintf(addition, "remarks"), "ERROR 54000")
+	client.MustRun("ALTER TABLE documents DROP notes; " + fmt.Sprintf(addition, "remarks"))
+}
+
+func TestViewWithUnresolvedLiteralIsLoadedByPostgres(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	// Dump mode creates the views that earlier releases accepted.
+	client.MustRun(`SET ordex.dump_mode = on; CREATE VIEW early AS SELECT 'é', 'early'::regclass::text AS own, 'late'::regclass::text AS later,
+			'missing'::regclass::text AS missing, cardinality('{late}'::regclass[]), pg_relation_size('missing'), 'state'::regtype::text;
+		CREATE VIEW late AS SELECT 1; RESET ordex.dump_mode`)
+	postgresDSN := clustertest.StartPostgres(t).DSN
+	runPsql(t, postgresDSN, dumpAndRestore(t, dsn, "DROP VIEW early, late"))
+	for _, target := range []*sqltest.Client{client, sqltest.Connect(t, postgresDSN)} {
+		target.MustRun("CREATE TABLE missing (id int); CREATE TYPE state AS ENUM ()")
+		target.Expect("SELECT own, later, missing, cardinality FROM early", "early|late|missing|1")
+	}
 }
 
 // The test is not parallel, since it replaces the default logger.
@@ -177,7 +198,7 @@ func TestObjectsThatPostgresRefusesAreRestoredAndReported(t *testing.T) {
 	defer slog.SetDefault(slog.Default())
 	slog.SetDefault(slog.New(slog.NewTextHandler(&log, nil)))
 	dump := writeDump(t, dsn)
-	require.Equal(t, []string{"column public.boxes.xmax", "column public.boxes.xmin", "relation public.boxes", "sequence other.numbers", "view public.corners"},
+	require.Equal(t, []string{"column public.boxes.xmax", "column public.boxes.xmin", "relation public.boxes", "sequence other.numbers"},
 		listReportedObjects(log.String()))
 	const dropStatements = "DROP TABLE boxes; DROP TYPE boxes; DROP VIEW corners; DROP SCHEMA other CASCADE"
 	client.MustRun(dropStatements)

@@ -57,7 +57,7 @@ type contents struct {
 	references  map[string][]*Reference
 	searchPaths searchPathCache
 	// functionVariants is the union of those of the tables.
-	functionVariants functionVariants
+	functionVariants FunctionVariants
 }
 
 // New returns a catalog of tables, whose layouts are built, and objects. Its search path is the schema "public".
@@ -96,7 +96,7 @@ func (c *Catalog) complete(tables []*Table) *Catalog {
 	c.collectReferences(tables)
 	for _, entry := range c.byID {
 		if table, isTable := entry.(*Table); isTable {
-			c.functionVariants |= table.functionVariants
+			c.functionVariants.add(table.functionVariants)
 		}
 	}
 	c.SearchPath = c.filterSearchPath([]string{PublicSchemaName}, "")

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -18,6 +19,16 @@ type IndexExpression struct {
 	Tree expr.Stored `json:"tree"`
 	// IsRevised is not set in a legacy definition.
 	IsRevised bool `json:"revised,omitempty"`
+	// RefusesHostZone reports that Table.RefuseHostZone has changed Tree.
+	RefusesHostZone bool `json:"refuses_host_zone,omitempty"`
+}
+
+// RefuseHostZone makes a new legacy expression refuse the zone localtime, as a revised one does.
+func (t *Table) RefuseHostZone(expression *IndexExpression) {
+	tree := expr.Encode(expr.RefuseHostZone(t.buildExpression(expression)))
+	if !reflect.DeepEqual(tree, expression.Tree) {
+		expression.Tree, expression.RefusesHostZone = tree, true
+	}
 }
 
 // IsPlain reports whether the index has an entry for every row, and only columns in its key.

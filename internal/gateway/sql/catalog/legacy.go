@@ -33,9 +33,24 @@ func FormatLegacyDefinitions(value string) string {
 	return LegacyDefinitionsPrefix + types.QuoteText(value) + ")) legacy (definitions) WHERE name = '" + LegacyDefinitionsSetting + "'"
 }
 
-// FormatDefinitionKey returns the item of LegacyDefinitionsSetting for a view or, with its name, an index or CHECK of a
-// table. That of a default has only the name of its column.
-func FormatDefinitionKey(names ...string) string { return strconv.Quote(strings.Join(names, ".")) }
+// FormatDefinitionKey returns the item of LegacyDefinitionsSetting for a view or, with its name, an index or CHECK of a table.
+func FormatDefinitionKey(names ...string) string {
+	var quotedNames []string
+	for _, name := range names {
+		quotedNames = append(quotedNames, QuoteName(name))
+	}
+	return strconv.Quote(strings.Join(quotedNames, "."))
+}
+
+// FormatDefaultKey is FormatDefinitionKey for the default of a column, whose name an index or CHECK may have too.
+func (t *Table) FormatDefaultKey(columnName string) string {
+	return FormatDefinitionKey(t.GetSchemaName(), t.Name, columnName, "default")
+}
+
+// FormatHostZoneKey returns the item that makes a legacy index refuse the zone localtime.
+func (t *Table) FormatHostZoneKey(indexName string) string {
+	return FormatDefinitionKey(t.GetSchemaName(), t.Name, indexName, "refuses_host_zone")
+}
 
 // getCallName returns the name of the function or operator that node applies, or "".
 func getCallName(node *pg.Node) string {
@@ -46,14 +61,17 @@ func getCallName(node *pg.Node) string {
 	return names[len(names)-1].GetString_().GetSval()
 }
 
-// HasVersionedCall reports whether root calls a function or operator that has a legacy variant.
-func HasVersionedCall(root *pg.Node) (isFound bool) {
+// findRules returns the rules of the functions and operators that root calls.
+func findRules(root *pg.Node) (rules expr.LegacyRules) {
 	syntaxtree.Walk(root, func(node *pg.Node) bool {
-		isFound = isFound || expr.FindRule(getCallName(node), len(node.GetFuncCall().GetArgs())) != expr.NoLegacyRules
-		return !isFound
+		rules |= expr.FindRule(getCallName(node), len(node.GetFuncCall().GetArgs()))
+		return true
 	})
-	return isFound
+	return rules
 }
+
+// HasVersionedCall reports whether root calls a function or operator that has a legacy variant.
+func HasVersionedCall(root *pg.Node) bool { return findRules(root) != expr.NoLegacyRules }
 
 // DependsOnRules reports whether root can mean something else in a legacy definition.
 func DependsOnRules(root *pg.Node) (isFound bool) {
@@ -65,42 +83,44 @@ func DependsOnRules(root *pg.Node) (isFound bool) {
 	return isFound || HasVersionedCall(root)
 }
 
-// functionVariants is the set of the variants of functions that definitions call.
-type functionVariants uint8
+// FunctionVariants has the functions that legacy definitions call, and those that revised ones call.
+type FunctionVariants struct{ legacy, revised expr.LegacyRules }
 
-const (
-	legacyVariants functionVariants = 1 << iota
-	revisedVariants
-)
+func (v *FunctionVariants) add(other FunctionVariants) {
+	v.legacy |= other.legacy
+	v.revised |= other.revised
+}
 
 // versionedCallSubstrings has a part of each spelling of a versioned call. Other definitions need no parsing.
 var versionedCallSubstrings = []string{"lower", "upper", "initcap", "ilike", "~", "^", "pow", "date_trunc"}
 
 // findFunctionVariants reads the text of each definition, since the tree of an index lacks the calls that were folded.
-func (t *Table) findFunctionVariants() (variants functionVariants) {
+func (t *Table) findFunctionVariants() (variants FunctionVariants) {
 	visitDefinitions(t, func(_, text string, isRevised bool) {
-		variant, lowercaseText := legacyVariants, strings.ToLower(text)
+		rules, lowercaseText := &variants.legacy, strings.ToLower(text)
 		if isRevised {
-			variant = revisedVariants
+			rules = &variants.revised
 		}
-		if variants&variant != 0 || !slices.ContainsFunc(versionedCallSubstrings, func(part string) bool { return strings.Contains(lowercaseText, part) }) {
+		if !slices.ContainsFunc(versionedCallSubstrings, func(part string) bool { return strings.Contains(lowercaseText, part) }) {
 			return
 		}
-		if root, err := parser.ParseExpression(text); err == nil && HasVersionedCall(root) {
-			variants |= variant
+		if root, err := parser.ParseExpression(text); err == nil {
+			*rules |= findRules(root)
 		}
 	})
 	return variants
 }
 
-// UsesLegacyFunctions reports whether an index, CHECK or default of t calls a legacy variant. Statements on t and
-// its new definitions then do so too, whatever the rest of the catalog has.
-func (t *Table) UsesLegacyFunctions() bool { return t.functionVariants&legacyVariants != 0 }
+// GetLegacyRules returns the functions whose legacy variant an index, CHECK or default of t calls. Statements on t
+// then do so too, whatever the rest of the catalog has.
+func (t *Table) GetLegacyRules() expr.LegacyRules { return t.functionVariants.legacy }
 
 // UsesLegacyFunctions reports whether all statements and new definitions call the legacy variants: some definitions of
 // c, which may be nil, do, and none calls a revised one. So every index and CHECK agrees with every statement.
 // Only a restore or a race brings both kinds together, and then other tables keep the revised variants.
-func (c *Catalog) UsesLegacyFunctions() bool { return c != nil && c.functionVariants == legacyVariants }
+func (c *Catalog) UsesLegacyFunctions() bool {
+	return c != nil && c.functionVariants.legacy != expr.NoLegacyRules && c.functionVariants.revised == expr.NoLegacyRules
+}
 
 // visitDefinitions calls visit with the key, the text and the mark of each definition of entry.
 func visitDefinitions(entry Entry, visit func(key, text string, isRevised bool)) {
@@ -113,7 +133,7 @@ func visitDefinitions(entry Entry, visit func(key, text string, isRevised bool))
 	}
 	for _, column := range table.Columns {
 		if column.Default != "" {
-			visit(FormatDefinitionKey(column.Name), column.Default, column.IsDefaultRevised)
+			visit(table.FormatDefaultKey(column.Name), column.Default, column.IsDefaultRevised)
 		}
 	}
 	for _, check := range table.Checks {
@@ -149,6 +169,13 @@ func (s *script) addLegacyDefinitions() {
 				keys = append(keys, key)
 			}
 		})
+	}
+	for _, table := range s.ListTables() {
+		for _, index := range table.Indexes {
+			if slices.ContainsFunc(index.ListExpressions(), func(expression *IndexExpression) bool { return expression.RefusesHostZone }) {
+				keys, hasRevised = append(keys, table.FormatHostZoneKey(index.Name)), true
+			}
+		}
 	}
 	// The empty key keeps the value from being empty, which would leave the choice to the target's catalog.
 	switch list := cmp.Or(strings.Join(keys, " "), FormatDefinitionKey()); {

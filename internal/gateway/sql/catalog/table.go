@@ -27,7 +27,7 @@ type Table struct {
 	// Statistics is nil until ANALYZE has run.
 	Statistics *Statistics `json:"statistics,omitempty"`
 	// functionVariants is set by BuildLayouts.
-	functionVariants functionVariants
+	functionVariants FunctionVariants
 }
 
 // Identity says whether a column takes its default from a counter.

@@ -84,7 +84,7 @@ func (s *statement) addColumnToRows(table *catalog.Table, node *pg.ColumnDef, is
 	}
 	if column.Default != "" {
 		column.Missing, err = s.evaluateDefault(column)
-		if err != nil {
+		if err := cmp.Or(err, checkMissingBytes(next)); err != nil {
 			return nil, err
 		}
 	}
@@ -92,6 +92,23 @@ func (s *statement) addColumnToRows(table *catalog.Table, node *pg.ColumnDef, is
 		err = s.validateRows(next)
 	}
 	return constraints, err
+}
+
+// checkMissingBytes bounds what the added columns of table add to each older row, so that a dump can hold that row
+// even if its text is twice as long, as that of bytea is. The last column is the new one.
+func checkMissingBytes(table *catalog.Table) error {
+	const maxMissingBytes = 2 * mutation.MaxRowBytes
+	totalBytes := 0
+	for _, column := range table.Columns {
+		if !column.IsDropped {
+			totalBytes += len(column.Missing.Bytes())
+		}
+	}
+	if totalBytes <= maxMissingBytes || len(table.Columns[len(table.Columns)-1].Missing.Bytes()) == 0 {
+		return nil
+	}
+	return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, `the defaults with which columns were added to table "%s" would have %d bytes, but can have at most %d`,
+		table.Name, totalBytes, maxMissingBytes)
 }
 
 func (s *statement) evaluateDefault(column *catalog.Column) (types.Datum, error) {
@@ -166,7 +183,7 @@ func (s *statement) changeDefault(table *catalog.Table, name string, node *pg.No
 	if err != nil {
 		return err
 	}
-	if s.isSerialDefault(table.Columns[positions[0]], node) {
+	if s.isSerialDefault(table, table.Columns[positions[0]], node) {
 		return nil
 	}
 	if column := &table.Columns[positions[0]]; column.Identity != catalog.IdentityNone {
@@ -179,7 +196,7 @@ func (s *statement) changeDefault(table *catalog.Table, name string, node *pg.No
 	column := &next.Columns[positions[0]]
 	column.Default, column.DefaultDependencies = "", nil
 	if node != nil {
-		err = s.setDefault(column, node)
+		err = s.setDefault(table, column, node)
 	}
 	s.replaceTable(table, next, false)
 	return err

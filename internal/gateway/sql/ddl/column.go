@@ -56,7 +56,7 @@ func (s *statement) addColumn(table *catalog.Table, node *pg.ColumnDef) (constra
 				column.NotNullName = cmp.Or(column.NotNullName, constraint.Conname)
 			}
 		case pg.ConstrType_CONSTR_DEFAULT, pg.ConstrType_CONSTR_IDENTITY:
-			err = s.addDefault(&column, constraint)
+			err = s.addDefault(table, &column, constraint)
 		case pg.ConstrType_CONSTR_PRIMARY, pg.ConstrType_CONSTR_UNIQUE, pg.ConstrType_CONSTR_CHECK, pg.ConstrType_CONSTR_FOREIGN:
 			constraints = append(constraints, tableConstraint{constraint, []string{column.Name}})
 		}
@@ -105,16 +105,16 @@ func checkCollation(name []*pg.Node) error {
 	return nil
 }
 
-func (s *statement) addDefault(column *catalog.Column, constraint *pg.Constraint) error {
+func (s *statement) addDefault(table *catalog.Table, column *catalog.Column, constraint *pg.Constraint) error {
 	switch {
 	case column.Default != "" || column.Identity != catalog.IdentityNone:
 		return sqlerror.Newf(pgerrcode.SyntaxError, `multiple default values specified for column "%s"`, column.Name)
 	case constraint.Contype == pg.ConstrType_CONSTR_DEFAULT:
-		return s.setDefault(column, constraint.RawExpr)
+		return s.setDefault(table, column, constraint.RawExpr)
 	}
 	return s.addIdentity(column, convertIdentity(constraint.GeneratedWhen), constraint.Options)
 }
 
-func (s *statement) setDefault(column *catalog.Column, node *pg.Node) error {
-	return planner.DefineDefault(s.evaluation, s.schema, node, column, s.isLegacyDefinition(nil, node, column.Name))
+func (s *statement) setDefault(table *catalog.Table, column *catalog.Column, node *pg.Node) error {
+	return planner.DefineDefault(s.evaluation, s.schema, node, column, s.isLegacyDefinition(nil, node, table.FormatDefaultKey(column.Name)))
 }

@@ -256,7 +256,7 @@ func (s *statement) addCheck(table *catalog.Table, constraint *pg.Constraint) (*
 	if err := context.Cause(s.ctx); err != nil {
 		return nil, err
 	}
-	isLegacy := s.isLegacyDefinition(table, constraint.RawExpr, table.GetSchemaName(), table.Name, constraint.Conname)
+	isLegacy := s.isLegacyDefinition(table, constraint.RawExpr, catalog.FormatDefinitionKey(table.GetSchemaName(), table.Name, constraint.Conname))
 	text, isRevised, err := planner.DefineCheck(s.evaluation, constraint.RawExpr, table, isLegacy)
 	if err := cmp.Or(s.checkEnumCasts(table, constraint.RawExpr), err); err != nil {
 		return nil, err

@@ -36,11 +36,11 @@ func (s *statement) createSerialSequence(sequence *catalog.Object, options []*pg
 }
 
 // isSerialDefault reports whether node is the default with which a dump follows createSerialSequence for column.
-func (s *statement) isSerialDefault(column catalog.Column, node *pg.Node) bool {
+func (s *statement) isSerialDefault(table *catalog.Table, column catalog.Column, node *pg.Node) bool {
 	if node == nil || !column.SequenceObject.IsSerial || !s.isSettingOn(catalog.DumpModeSetting) {
 		return false
 	}
 	call, err := parser.ParseExpression(catalog.FormatNextValueCall(catalog.FormatName(s.schema.GetObject(column.GetSequenceID()))))
 	expected := column
-	return err == nil && s.setDefault(&expected, call) == nil && s.setDefault(&column, node) == nil && column.Default == expected.Default
+	return err == nil && s.setDefault(table, &expected, call) == nil && s.setDefault(table, &column, node) == nil && column.Default == expected.Default
 }

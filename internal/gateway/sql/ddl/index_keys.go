@@ -21,7 +21,7 @@ func (s *statement) newIndex(table *catalog.Table, node *pg.IndexStmt) (index *c
 		return nil, nil, err
 	}
 	var totals expr.StoredTotals
-	isLegacy := s.isLegacyDefinition(table, &pg.Node{Node: &pg.Node_IndexStmt{IndexStmt: node}}, table.GetSchemaName(), table.Name, node.Idxname)
+	isLegacy := s.isLegacyDefinition(table, &pg.Node{Node: &pg.Node_IndexStmt{IndexStmt: node}}, catalog.FormatDefinitionKey(table.GetSchemaName(), table.Name, node.Idxname))
 	for _, element := range node.IndexParams {
 		key, name, err := s.newKeyColumn(table, element.GetIndexElem(), isLegacy, &totals)
 		if err != nil {
@@ -45,6 +45,9 @@ func (s *statement) newIndex(table *catalog.Table, node *pg.IndexStmt) (index *c
 	index.IncludeColumns, err = findColumns(table, names[len(node.IndexParams):])
 	if err == nil && node.WhereClause != nil {
 		index.Predicate, err = planner.DefineIndexExpression(s.evaluation, node.WhereClause, table, true, isLegacy, &totals)
+	}
+	if err == nil && isLegacy {
+		err = s.refuseHostZone(table, index)
 	}
 	return index, names, err
 }
@@ -78,10 +81,14 @@ func (s *statement) redefineIndexExpressions(table, next *catalog.Table, index *
 			return err
 		}
 		redefined, err := planner.DefineIndexExpression(s.evaluation, node, next, isPredicate, !expression.IsRevised, &totals)
-		if err == nil {
-			*expression = *redefined
+		if err != nil {
+			return err
 		}
-		return err
+		if expression.RefusesHostZone {
+			next.RefuseHostZone(redefined)
+		}
+		*expression = *redefined
+		return nil
 	})
 }
 

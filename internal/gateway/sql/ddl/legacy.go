@@ -9,6 +9,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/version"
+	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
@@ -18,22 +19,38 @@ func (m *Manager) UsesLegacyRules() bool {
 }
 
 // isLegacyDefinition reports whether a new definition with the syntax tree root is a legacy one. table is nil for a
-// default, and both are for a view, which affect no index or CHECK. names are the arguments of catalog.FormatDefinitionKey.
-func (s *statement) isLegacyDefinition(table *catalog.Table, root *pg.Node, names ...string) bool {
-	var setting string
-	if s.evaluation.Session != nil {
-		setting, _ = s.evaluation.Session.GetSetting(catalog.LegacyDefinitionsSetting) // The setting is built in.
-	}
+// default, and both are for a view, which affect no index or CHECK. key is its item in catalog.LegacyDefinitionsSetting.
+func (s *statement) isLegacyDefinition(table *catalog.Table, root *pg.Node, key string) bool {
+	setting := s.getLegacyDefinitions()
 	if setting == "" {
 		return s.usesLegacyRules(table, root)
 	}
-	return s.manager.UsesLegacyRules() || setting == catalog.AllDefinitions || strings.Contains(setting, catalog.FormatDefinitionKey(names...))
+	return s.manager.UsesLegacyRules() || setting == catalog.AllDefinitions || strings.Contains(setting, key)
+}
+
+// getLegacyDefinitions returns the value of catalog.LegacyDefinitionsSetting.
+func (s *statement) getLegacyDefinitions() (setting string) {
+	if s.evaluation.Session != nil {
+		setting, _ = s.evaluation.Session.GetSetting(catalog.LegacyDefinitionsSetting) // The setting is built in.
+	}
+	return setting
+}
+
+// refuseHostZone completes a new index of table. One from a dump may have to accept the rows of an earlier release.
+func (s *statement) refuseHostZone(table *catalog.Table, index *catalog.Index) error {
+	if setting := s.getLegacyDefinitions(); s.manager.UsesLegacyRules() || setting != "" && !strings.Contains(setting, table.FormatHostZoneKey(index.Name)) {
+		return nil
+	}
+	return index.EditExpressions(func(expression *catalog.IndexExpression, _ bool) error {
+		table.RefuseHostZone(expression)
+		return nil
+	})
 }
 
 // usesLegacyRules reports whether root must call the legacy variants, as the statements on table do. Either may be nil.
 func (s *statement) usesLegacyRules(table *catalog.Table, root *pg.Node) bool {
 	return s.manager.UsesLegacyRules() ||
-		(s.schema.UsesLegacyFunctions() || table != nil && table.UsesLegacyFunctions()) && root != nil && catalog.HasVersionedCall(root)
+		(s.schema.UsesLegacyFunctions() || table != nil && table.GetLegacyRules() != expr.NoLegacyRules) && root != nil && catalog.HasVersionedCall(root)
 }
 
 // checkRestoredRules refuses definitions that some nodes may be unable to evaluate.

@@ -13,6 +13,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
+	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
@@ -24,12 +25,12 @@ func (s *statement) createView(node *pg.ViewStmt) error {
 	case len(node.Options) > 0 || node.WithCheckOption != pg.ViewCheckOption_NO_CHECK_OPTION:
 		return sqlerror.NewUnsupported("a view with options")
 	}
-	isLegacy := s.isLegacyDefinition(nil, nil, cmp.Or(node.View.Schemaname, catalog.PublicSchemaName), node.View.Relname)
+	isLegacy := s.isLegacyDefinition(nil, nil, catalog.FormatDefinitionKey(cmp.Or(node.View.Schemaname, catalog.PublicSchemaName), node.View.Relname))
 	view, dependencies, err := planner.DefineView(s.evaluation, s.schema, node.Query, listNames(node.Aliases), isLegacy)
 	if err != nil {
 		return err
 	}
-	if err := s.checkViewColumns(view); err != nil {
+	if err := cmp.Or(s.checkViewColumns(view), s.checkRelationLiterals(node.Query)); err != nil {
 		return err
 	}
 	created, err := s.newObject(catalog.KindView, node.View)
@@ -63,6 +64,19 @@ func (s *statement) checkViewColumns(view *catalog.View) error {
 		}
 	}
 	return nil
+}
+
+// checkRelationLiterals refuses a cast of the name of a missing relation to regclass. A dump of an earlier release may have one.
+func (s *statement) checkRelationLiterals(query *pg.Node) (err error) {
+	syntaxtree.Walk(query, func(node *pg.Node) bool {
+		if literal, typeName := catalog.GetCastLiteral(node); err == nil && typeName == "regclass" && !s.isSettingOn(catalog.DumpModeSetting) &&
+			pgcatalog.IsMissingRelation(s.schema, literal.GetSval().Sval) {
+			err = sqlerror.Newf(pgerrcode.UndefinedTable, `relation "%s" does not exist`, literal.GetSval().Sval).
+				WithHint("To look the name up at each use, cast it to text first. To load an earlier dump, use 'ordex restore', or first set " + catalog.DumpModeSetting + " to on.")
+		}
+		return err == nil
+	})
+	return err
 }
 
 func (s *statement) replaceView(name *pg.RangeVar, view *catalog.View, dependencies []catalog.Dependency) error {

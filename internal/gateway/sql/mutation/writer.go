@@ -16,7 +16,7 @@ const (
 	MaxKeyBytes = encoding.MaxKeyBytes
 	MaxRowBytes = encoding.MaxValueBytes
 	// MaxDumpedRowBytes is the limit of a row in a dump. ADD COLUMN reads no row, so it can take one above MaxRowBytes.
-	MaxDumpedRowBytes = 2 * MaxRowBytes
+	MaxDumpedRowBytes = 8 * MaxRowBytes
 )
 
 // Sink receives writes and copies their bytes. *kv.Transaction implements it.

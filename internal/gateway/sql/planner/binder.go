@@ -57,8 +57,8 @@ type binder struct {
 
 	// legacyRules selects the variants of functions.
 	legacyRules expr.LegacyRules
-	// hasLegacyTable reports that UsesLegacyFunctions is true for one of the tables bound so far.
-	hasLegacyTable bool
+	// tableRules is the union of GetLegacyRules of the tables bound so far.
+	tableRules expr.LegacyRules
 	// hasLegacySyntax makes JSON constructors return json by default, and leaves ARRAY(subquery) without a name.
 	hasLegacySyntax bool
 	// usesRevisedSyntax reports that hasLegacySyntax would have changed a type or a name.

@@ -107,7 +107,7 @@ func (b *binder) newCollatedCall(name string, operands ...expr.Expr) (expr.Expr,
 // addTable allocates the slots of a table.
 func (b *binder) addTable(descriptor *catalog.Table, alias string) *logical.Table {
 	table := b.slots.AddTable(descriptor, alias)
-	b.hasLegacyTable = b.hasLegacyTable || descriptor.UsesLegacyFunctions()
+	b.tableRules |= descriptor.GetLegacyRules()
 	for position, column := range table.Columns {
 		if column.Collation != "" {
 			b.asciiSlots.Add(table.FirstSlot + position)

@@ -6,6 +6,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
@@ -19,29 +20,40 @@ func (b *binder) setLegacy(isLegacy bool) *binder {
 	return b
 }
 
-// bindWithRules binds a statement with one variant of the functions throughout, so that lower(email) = lower($1) uses
+// bindWithRules binds a statement with one variant of each function throughout, so that lower(email) = lower($1) uses
 // its index and finds the rows that the index does.
 func bindWithRules(schema *catalog.Catalog, node *pg.Node, options Options) (b *binder, statement *Statement, query *logical.Query, err error) {
-	bind := func(usesLegacyFunctions, hasLegacySyntax bool) (err error) {
+	bind := func(rules expr.LegacyRules, hasLegacySyntax bool) (err error) {
 		b, statement = newBinder(schema, options), &Statement{}
 		b.hasLegacySyntax = b.hasLegacySyntax || hasLegacySyntax
-		if usesLegacyFunctions {
-			b.legacyRules = expr.AllLegacyRules
-		}
+		b.legacyRules |= rules
 		query, err = b.bindStatement(node, statement)
 		return err
 	}
-	usesLegacyFunctions := schema.UsesLegacyFunctions()
-	err = bind(usesLegacyFunctions, options.HasLegacySyntax)
+	rules := expr.NoLegacyRules
+	if schema.UsesLegacyFunctions() {
+		rules = expr.AllLegacyRules
+	}
+	err = bind(rules, options.HasLegacySyntax)
 	// A statement that binds only with the legacy syntax, such as the query of a legacy view, keeps working.
-	if b.usesRevisedSyntax && isBindingError(err) && bind(usesLegacyFunctions, true) == nil {
+	if b.usesRevisedSyntax && isBindingError(err) && bind(rules, true) == nil {
 		err = nil
 	}
 	// Only a catalog with both legacy and revised definitions gets here.
-	if err == nil && b.hasLegacyTable && b.legacyRules == expr.NoLegacyRules {
-		err = bind(true, b.hasLegacySyntax)
+	if err == nil && b.tableRules&^b.legacyRules != expr.NoLegacyRules {
+		err = bind(b.tableRules, b.hasLegacySyntax)
 	}
+	statement.legacyRules = b.legacyRules
 	return b, statement, query, err
+}
+
+// BindArgument binds an argument of EXECUTE or CALL, with the variants of functions that target, which may be nil, calls.
+func BindArgument(node *pg.Node, name string, parameterType types.Type, target *Statement, isLegacy bool) (expr.Expr, error) {
+	b := newBinder(nil, Options{IsLegacy: isLegacy})
+	if target != nil {
+		b.legacyRules |= target.legacyRules
+	}
+	return b.bindDefault(node, name, parameterType)
 }
 
 func isBindingError(err error) bool {

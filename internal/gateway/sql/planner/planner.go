@@ -95,11 +95,6 @@ func (b *binder) bindStatement(node *pg.Node, statement *Statement) (*logical.Qu
 	return nil, newUnsupportedNodeError(node)
 }
 
-// BindDefault binds the DEFAULT expression of a column, and casts it to the column's type.
-func BindDefault(node *pg.Node, columnName string, columnType types.Type, isLegacy bool) (expr.Expr, error) {
-	return newBinder(nil, Options{IsLegacy: isLegacy}).bindDefault(node, columnName, columnType)
-}
-
 func (b *binder) bindDefault(node *pg.Node, columnName string, columnType types.Type) (expr.Expr, error) {
 	b.columnTypes = []types.Type{columnType}
 	value, err := b.bindExpression(newScope(nil).withClause(defaultClause), node)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/optimizer"
@@ -43,6 +44,8 @@ type Statement struct {
 	SizeBytes int
 	// CatalogBytes is the size of an index of the catalog, which the statement shares only until the catalog changes.
 	CatalogBytes int
+	// legacyRules selects the variants of functions.
+	legacyRules expr.LegacyRules
 }
 
 // ResultColumn describes one column of the result.

@@ -86,7 +86,7 @@ func (p *portal) runCall(node *pg.CallStmt) error {
 			return err
 		}
 	}
-	arguments, err := p.evaluateArguments("argument", node.Funccall.Args, called.parameterTypes)
+	arguments, err := p.evaluateArguments("argument", node.Funccall.Args, called.parameterTypes, nil)
 	if err != nil {
 		return err
 	}

@@ -182,13 +182,17 @@ func (p *portal) bindArguments(node *pg.ExecuteStmt) (*preparedStatement, error)
 	case len(node.Params) != len(target.parameterTypes):
 		return nil, sqlerror.Newf(pgerrcode.SyntaxError, `wrong number of parameters for prepared statement "%s"`, node.Name)
 	}
-	if slices.ContainsFunc(target.parameterTypes, func(t types.Type) bool { return t.Kind == types.KindEnum }) {
-		// Planning brings the types up to date.
-		if _, err := p.statements.getPlan(target, &p.planMemory); err != nil {
+	var planned *planner.Statement
+	// Planning brings the types up to date, and selects the variants of functions.
+	if slices.ContainsFunc(target.parameterTypes, func(t types.Type) bool { return t.Kind == types.KindEnum }) ||
+		slices.ContainsFunc(node.Params, catalog.HasVersionedCall) {
+		plan, err := p.statements.getPlan(target, &p.planMemory)
+		if err != nil {
 			return nil, err
 		}
+		planned = plan.Statement
 	}
-	arguments, err := p.evaluateArguments(node.Name, node.Params, target.parameterTypes)
+	arguments, err := p.evaluateArguments(node.Name, node.Params, target.parameterTypes, planned)
 	if err != nil {
 		return nil, err
 	}
@@ -197,19 +201,11 @@ func (p *portal) bindArguments(node *pg.ExecuteStmt) (*preparedStatement, error)
 	return target, nil
 }
 
-// evaluateArguments returns the values of constant expressions. Errors refer to them by name.
-func (p *portal) evaluateArguments(name string, nodes []*pg.Node, parameterTypes []types.Type) ([]types.Datum, error) {
+// evaluateArguments returns the values of constant expressions. Errors refer to them by name. target may be nil.
+func (p *portal) evaluateArguments(name string, nodes []*pg.Node, parameterTypes []types.Type, target *planner.Statement) ([]types.Datum, error) {
 	arguments := make([]types.Datum, len(nodes))
 	for i, argument := range nodes {
-		isLegacy := p.engine.services.Schemas.UsesLegacyRules()
-		if !isLegacy && catalog.HasVersionedCall(argument) {
-			schema, err := p.transaction.GetCatalog(p.getContext())
-			if err != nil {
-				return nil, err
-			}
-			isLegacy = schema.UsesLegacyFunctions()
-		}
-		expression, err := planner.BindDefault(argument, name, parameterTypes[i], isLegacy)
+		expression, err := planner.BindArgument(argument, name, parameterTypes[i], target, p.engine.services.Schemas.UsesLegacyRules())
 		if err != nil {
 			return nil, err
 		}
