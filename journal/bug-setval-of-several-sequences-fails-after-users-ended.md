@@ -2,5 +2,8 @@
 
 - **Found by:** An independent tester of the sequence fixes (a model).
 - **Symptom:** After ALTER SEQUENCE, a query with a `setval` in each row gives 40001 although no user remains. d01c3c0 succeeds.
-- **Open:** The check always asks for a second attempt, which a query gets only before its first row. No fix was tried.
-- **Test:** `setval_of_several_sequences_fails_after_users_ended.py` in testing/knownbugs, an expected failure.
+- **Cause:** The check always asked for a second attempt, which a query gets only before its first row.
+- **Fix:** It asks only if meta has a write of the query's tables after its snapshot.
+- **Test:** `TestSetvalAfterRestartFailsOnlyForMissedWrites`.
+- **Cost:** One more call to meta. A row after the first still gives 40001 if a user remained at the ALTER and the tables are written during the query.
+- **Failed attempt:** The timestamp at the query's start can be a tentative one, from before those writes. The check uses the confirmed one.

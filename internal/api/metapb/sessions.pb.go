@@ -29,8 +29,10 @@ type SessionsRequest struct {
 	Signal           *SessionSignal `protobuf:"bytes,2,opt,name=signal,proto3" json:"signal,omitempty"`
 	ListsStatements  bool           `protobuf:"varint,3,opt,name=lists_statements,json=listsStatements,proto3" json:"lists_statements,omitempty"`
 	ResetsStatements bool           `protobuf:"varint,4,opt,name=resets_statements,json=resetsStatements,proto3" json:"resets_statements,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// sequence_id, unless 0, limits the list of sessions to those that have it among their sequence_ids.
+	SequenceId    uint32 `protobuf:"varint,5,opt,name=sequence_id,json=sequenceId,proto3" json:"sequence_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SessionsRequest) Reset() {
@@ -89,6 +91,13 @@ func (x *SessionsRequest) GetResetsStatements() bool {
 		return x.ResetsStatements
 	}
 	return false
+}
+
+func (x *SessionsRequest) GetSequenceId() uint32 {
+	if x != nil {
+		return x.SequenceId
+	}
+	return 0
 }
 
 // SessionSignal cancels the statement of one session.
@@ -361,9 +370,11 @@ type Session struct {
 	RoleId    uint32 `protobuf:"varint,10,opt,name=role_id,json=roleId,proto3" json:"role_id,omitempty"`
 	RoleName  string `protobuf:"bytes,11,opt,name=role_name,json=roleName,proto3" json:"role_name,omitempty"`
 	// sequence_ids has the sequences from which the open transaction has taken values.
-	SequenceIds   []uint32 `protobuf:"varint,12,rep,packed,name=sequence_ids,json=sequenceIds,proto3" json:"sequence_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SequenceIds []uint32 `protobuf:"varint,12,rep,packed,name=sequence_ids,json=sequenceIds,proto3" json:"sequence_ids,omitempty"`
+	// written_table_ids has tables whose change by another transaction keeps this one from committing those values.
+	WrittenTableIds []uint32 `protobuf:"varint,13,rep,packed,name=written_table_ids,json=writtenTableIds,proto3" json:"written_table_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Session) Reset() {
@@ -480,17 +491,26 @@ func (x *Session) GetSequenceIds() []uint32 {
 	return nil
 }
 
+func (x *Session) GetWrittenTableIds() []uint32 {
+	if x != nil {
+		return x.WrittenTableIds
+	}
+	return nil
+}
+
 var File_internal_api_metapb_sessions_proto protoreflect.FileDescriptor
 
 const file_internal_api_metapb_sessions_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/api/metapb/sessions.proto\x12\n" +
-	"ordex.meta\"\xc8\x01\n" +
+	"ordex.meta\"\xe9\x01\n" +
 	"\x0fSessionsRequest\x12*\n" +
 	"\x11sender_gateway_id\x18\x01 \x01(\x04R\x0fsenderGatewayId\x121\n" +
 	"\x06signal\x18\x02 \x01(\v2\x19.ordex.meta.SessionSignalR\x06signal\x12)\n" +
 	"\x10lists_statements\x18\x03 \x01(\bR\x0flistsStatements\x12+\n" +
-	"\x11resets_statements\x18\x04 \x01(\bR\x10resetsStatements\"\x9c\x01\n" +
+	"\x11resets_statements\x18\x04 \x01(\bR\x10resetsStatements\x12\x1f\n" +
+	"\vsequence_id\x18\x05 \x01(\rR\n" +
+	"sequenceId\"\x9c\x01\n" +
 	"\rSessionSignal\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x05R\tprocessId\x12\x1e\n" +
@@ -519,7 +539,7 @@ const file_internal_api_metapb_sessions_proto_rawDesc = "" +
 	"\trow_count\x18\x04 \x01(\x03R\browCount\x12\x1b\n" +
 	"\tkey_count\x18\x05 \x01(\x03R\bkeyCount\x12+\n" +
 	"\x11total_nanoseconds\x18\x06 \x01(\x03R\x10totalNanoseconds\x12'\n" +
-	"\x0fmax_nanoseconds\x18\a \x01(\x03R\x0emaxNanoseconds\"\x81\x03\n" +
+	"\x0fmax_nanoseconds\x18\a \x01(\x03R\x0emaxNanoseconds\"\xad\x03\n" +
 	"\aSession\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x05R\tprocessId\x12)\n" +
@@ -536,7 +556,8 @@ const file_internal_api_metapb_sessions_proto_rawDesc = "" +
 	"\arole_id\x18\n" +
 	" \x01(\rR\x06roleId\x12\x1b\n" +
 	"\trole_name\x18\v \x01(\tR\broleName\x12!\n" +
-	"\fsequence_ids\x18\f \x03(\rR\vsequenceIdsB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
+	"\fsequence_ids\x18\f \x03(\rR\vsequenceIds\x12*\n" +
+	"\x11written_table_ids\x18\r \x03(\rR\x0fwrittenTableIdsB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
 
 var (
 	file_internal_api_metapb_sessions_proto_rawDescOnce sync.Once

@@ -46,7 +46,7 @@ type Backend struct {
 	// role is the session user, as it was at the login.
 	role     *catalog.Object
 	openTime time.Time
-	// transaction is used only for its status, ID and used sequences, which are atomic.
+	// transaction is used only for its status, ID, used sequences and written tables, which are atomic.
 	transaction *transaction.Transaction
 	// lockWaits caches the waits of all sessions, by process ID, for the running statement.
 	lockWaits map[int32]*metapb.LockStatus
@@ -152,7 +152,7 @@ func (b *Backend) describe() *metapb.Session {
 	description := &metapb.Session{
 		ProcessId: b.ProcessID, ApplicationName: strings.ToValidUTF8(b.settings.GetApplicationName(), ""), ClientAddress: b.ClientAddress,
 		State: stateIdle, RoleId: b.role.ID, RoleName: b.role.Name, Query: b.GetText(), OpenTime: b.openTime.UnixMicro(), TransactionId: b.transaction.GetID(),
-		SequenceIds: b.transaction.ListUsedSequenceIDs(),
+		SequenceIds: b.transaction.ListUsedSequenceIDs(), WrittenTableIds: b.transaction.ListWrittenTableIDs(),
 	}
 	if !b.startTime.IsZero() {
 		description.QueryTime = b.startTime.UnixMicro()

@@ -73,6 +73,21 @@ func (r *Registry) List(ctx context.Context) (sessions []*metapb.Session, warnin
 	return sessions, warning
 }
 
+// ListSequenceUsers returns the sessions of every gateway whose transaction has taken a value of the sequence.
+func (r *Registry) ListSequenceUsers(ctx context.Context, sequenceID uint32) (users []*metapb.Session, isComplete bool) {
+	others, err := r.client.CallOtherGateways(ctx, &metapb.SessionsRequest{SequenceId: sequenceID})
+	users = selectSequenceUsers(append(r.describeLocalSessions(), others.GetSessions()...), sequenceID)
+	if len(users) > 0 {
+		// Without wait events, every user counts as running.
+		_ = r.setWaitEvents(ctx, users)
+	}
+	return users, err == nil && others.SilentGatewayCount+others.OmittedSessionCount == 0
+}
+
+func selectSequenceUsers(sessions []*metapb.Session, sequenceID uint32) []*metapb.Session {
+	return slices.DeleteFunc(sessions, func(session *metapb.Session) bool { return !slices.Contains(session.SequenceIds, sequenceID) })
+}
+
 func (r *Registry) fetchSessions(ctx context.Context) (sessions []*metapb.Session, warning string) {
 	others, err := r.client.CallOtherGateways(ctx, &metapb.SessionsRequest{})
 	if err != nil {
@@ -115,6 +130,9 @@ func (r *Registry) serveSessions(request *metapb.SessionsRequest) *metapb.Sessio
 		return r.signalLocalSession(request.Signal)
 	}
 	sessions := r.describeLocalSessions()
+	if request.SequenceId != 0 {
+		sessions = selectSequenceUsers(sessions, request.SequenceId)
+	}
 	omittedCount := max(len(sessions)-maxRelayedSessionCount, 0)
 	excessCount := omittedCount
 	sessions = slices.DeleteFunc(sessions, func(session *metapb.Session) bool {

@@ -31,13 +31,19 @@ func (t *Transaction) TakeSavepoint(ctx context.Context) (*Savepoint, error) {
 	return &Savepoint{
 		schema: t.schema, baseVersion: t.baseVersion, changes: cloneChanges(t.changes), objectChanges: maps.Clone(t.objectChanges),
 		droppedCounterCount: len(t.droppedCounters), settings: t.settings, fenceCount: len(t.fenceRemovals),
-		retiredCounters: maps.Clone(t.retiredCounters), alteredCounterCount: len(t.alteredCounterIDs), lockedSequenceCount: len(t.lockedSequenceIDs),
+		retiredCounters: maps.Clone(t.retiredCounters), alteredCounterCount: len(t.alteredCounterIDs), lockedSequenceCount: len(t.sequenceLocks),
 	}, nil
 }
 
 // RemoveFencesAfter precedes the release of the locks that were taken after savepoint, which is nil for the beginning.
 func (t *Transaction) RemoveFencesAfter(ctx context.Context, savepoint *Savepoint) error {
 	keptCount := cmp.Or(savepoint, &Savepoint{}).fenceCount
+	if keptCount < len(t.fenceRemovals) {
+		// The users that have written an unlocked table can commit again.
+		for _, lock := range t.sequenceLocks {
+			lock.usersEndTimestamp = 0
+		}
+	}
 	err := t.manager.changeFences(ctx, t.fenceRemovals[keptCount:]...)
 	if err == nil {
 		t.fenceRemovals = t.fenceRemovals[:keptCount:keptCount]
@@ -55,7 +61,7 @@ func (t *Transaction) RollBackTo(savepoint *Savepoint) {
 	t.droppedCounters = t.droppedCounters[:savepoint.droppedCounterCount]
 	clear(t.unstagedSplitKeys)
 	t.alteredCounterIDs = t.alteredCounterIDs[:savepoint.alteredCounterCount]
-	t.lockedSequenceIDs = t.lockedSequenceIDs[:savepoint.lockedSequenceCount]
+	t.sequenceLocks = t.sequenceLocks[:savepoint.lockedSequenceCount]
 	t.adoptEarlierAssignments()
 }
 

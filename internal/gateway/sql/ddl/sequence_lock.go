@@ -4,37 +4,58 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/sequence"
 )
+
+// sequenceLock is the transaction's lock of a sequence.
+type sequenceLock struct {
+	id uint32
+	// fenceTime follows the commit of the fence that stops all other transactions.
+	fenceTime time.Time
+	// A snapshot from usersEndTimestamp on has the writes of all transactions that took values before the lock. It is 0 while some may be open.
+	usersEndTimestamp uint64
+}
+
+func (t *Transaction) findSequenceLock(id uint32) *sequenceLock {
+	if index := slices.IndexFunc(t.sequenceLocks, func(lock *sequenceLock) bool { return lock.id == id }); index >= 0 {
+		return t.sequenceLocks[index]
+	}
+	return nil
+}
 
 // lockSequence makes nextval and setval of other sessions wait until the transaction ends. It returns the definition that they
 // were using, or nil if the sequence with the ID is locked already or is not committed. With waitsForUsers, the transactions
 // that have already taken values may finish first, since a later statement could wait for their rows while they wait for a value.
 func (t *Transaction) lockSequence(ctx context.Context, id uint32, waitsForUsers bool) (*catalog.Sequence, error) {
 	committed, err := t.manager.LoadCatalog(t.host.GetReader().Snapshot())
-	if err != nil || committed.GetObject(id) == nil || slices.Contains(t.lockedSequenceIDs, id) {
+	if err != nil || committed.GetObject(id) == nil || t.findSequenceLock(id) != nil {
 		return nil, err
 	}
 	if err := t.host.LockSequence(ctx, id); err != nil {
 		return nil, err
 	}
-	t.lockedSequenceIDs = append(t.lockedSequenceIDs, id)
+	lock := &sequenceLock{id: id}
+	t.sequenceLocks = append(t.sequenceLocks, lock)
 	t.fenceRemovals = append(t.fenceRemovals, &metapb.FenceChange{TableId: sequence.GetFenceEntryID(id), TransactionId: t.host.GetWrites().GetID(), IsRemoval: true})
 	if waitsForUsers && t.manager.client.Node.GetClusterVersion() >= version.Integrity {
 		if err := t.setSequenceFence(ctx, id, true); err != nil {
 			return nil, err
 		}
-		if _, err := t.host.WaitForSequenceUsers(ctx, id, false); err != nil {
+		if err := t.host.WaitForRunningSequenceUsers(ctx, id); err != nil {
 			return nil, err
 		}
 	}
-	return committed.GetObject(id).Sequence, t.setSequenceFence(ctx, id, false)
+	err = t.setSequenceFence(ctx, id, false)
+	lock.fenceTime = time.Now()
+	return committed.GetObject(id).Sequence, err
 }
 
 // setSequenceFence announces the lock of the sequence with the ID. With admitsUsers it stops only the transactions that have taken no value yet.
@@ -70,35 +91,64 @@ func (t *Transaction) stopSequence(ctx context.Context, id uint32, waitsForUsers
 		return false, err
 	}
 	err = sequence.WaitUntilReservationsExpire(ctx, t.manager.client, previous)
-	if err == nil && waitsForUsers && t.host.HasSequenceUsers(ctx, id) {
-		t.sequenceIDsWithOpenUsers = append(t.sequenceIDsWithOpenUsers, id)
+	if err == nil && waitsForUsers {
+		err = t.findEndOfUsers(ctx, t.findSequenceLock(id), false)
 	}
 	return true, err
 }
 
-// checkOpenUsers precedes a setval of a locked sequence. If its query reads a table, it may have missed the rows of
-// the transactions that had values of target when the lock was taken, so it must run again after their end.
-func (t *Transaction) checkOpenUsers(ctx context.Context, target *catalog.Object) error {
-	if t.host.GetReadCatalog() == nil || !slices.Contains(t.sequenceIDsWithOpenUsers, target.ID) {
-		return nil
+// findEndOfUsers sets lock.usersEndTimestamp if no other transaction with a value of the sequence can still commit.
+func (t *Transaction) findEndOfUsers(ctx context.Context, lock *sequenceLock, waits bool) (err error) {
+	if err := sequence.WaitUntilChangeIsKnown(ctx, lock.fenceTime); err != nil {
+		return err
 	}
-	if target.IsInTable {
-		// The writers of a locked table cannot commit beside its change.
-		if change := t.changes[target.Dependencies[0].ID]; change != nil && change.lockTimestamp != 0 {
-			return nil
+	// The writers of these tables cannot commit beside this transaction.
+	var lockedTableIDs []uint32
+	for tableID, change := range t.changes {
+		if change.lockTimestamp != 0 && !change.keepsWriters {
+			lockedTableIDs = append(lockedTableIDs, tableID)
 		}
 	}
-	conflict := newConcurrentChangeError(target)
-	if !t.host.IsReadCommitted() {
-		return conflict
+	var haveEnded bool
+	if waits {
+		haveEnded, err = t.host.WaitForSequenceUsers(ctx, lock.id, lockedTableIDs)
+	} else {
+		haveEnded = !t.host.MayHaveSequenceUsers(ctx, lock.id, lockedTableIDs)
 	}
-	if haveEnded, err := t.host.WaitForSequenceUsers(ctx, target.ID, true); err != nil {
+	if !haveEnded || err != nil {
 		return err
-	} else if !haveEnded {
-		return conflict
 	}
-	t.sequenceIDsWithOpenUsers = slices.DeleteFunc(slices.Clone(t.sequenceIDsWithOpenUsers), func(id uint32) bool { return id == target.ID })
-	return errors.Join(conflict, ErrOutdatedAssignment)
+	return t.manager.withSnapshot(ctx, func(reader *kv.Reader) error {
+		lock.usersEndTimestamp = reader.Snapshot().Timestamp
+		return nil
+	})
+}
+
+// checkOpenUsers precedes a setval of a locked sequence. If its query reads tables, it must see the rows of all transactions that
+// took values before the lock: they have ended, and did so before its snapshot or without writing those tables.
+func (t *Transaction) checkOpenUsers(ctx context.Context, target *catalog.Object) error {
+	read, lock := t.host.GetQueryRead(), t.findSequenceLock(target.ID)
+	if read == nil || lock == nil {
+		return nil
+	}
+	if lock.usersEndTimestamp == 0 {
+		if err := t.findEndOfUsers(ctx, lock, true); err != nil {
+			return err
+		}
+	}
+	switch {
+	case lock.usersEndTimestamp == 0:
+		return newConcurrentChangeError(target)
+	case lock.usersEndTimestamp <= read.Timestamp:
+		return nil
+	}
+	callContext, cancel := context.WithTimeout(ctx, t.manager.client.UnavailableTimeout)
+	defer cancel()
+	lastWrite, err := t.manager.client.Meta.GetLastWrite(callContext, &metapb.LastWriteRequest{TableIds: read.TableIDs, Timestamp: lock.usersEndTimestamp})
+	if lastWrite > read.Timestamp {
+		return errors.Join(newConcurrentChangeError(target), ErrOutdatedAssignment)
+	}
+	return route.ConvertMetaError(ctx, err)
 }
 
 // stopAlteredSequence is stopSequence for ALTER SEQUENCE. It first waits for the lock of the table that stores the sequence, whose

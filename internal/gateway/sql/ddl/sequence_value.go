@@ -27,6 +27,16 @@ type SequenceAssignment struct {
 	replacedVersion uint64
 }
 
+// SkipAssignedVersions returns the last version of an entry that only assignments separate from entryVersion.
+func SkipAssignedVersions(assignments []SequenceAssignment, entryID uint32, entryVersion uint64) uint64 {
+	for _, assignment := range assignments {
+		if assignment.entryID == entryID && assignment.replacedVersion == entryVersion {
+			entryVersion++
+		}
+	}
+	return entryVersion
+}
+
 // HasChangedSequence reports whether the commit stores the sequence with the ID.
 func (t *Transaction) HasChangedSequence(id uint32) bool {
 	if changed := t.schema.GetObject(id); changed != nil && changed.IsInTable {
@@ -194,12 +204,12 @@ func (m *Manager) commitAssignment(ctx context.Context, waiter LockWaiter, targe
 // hasMissedMigration reports whether another transaction had locked the sequence of assignment, or its table, at the snapshot
 // of the running query, and has committed before latest.
 func hasMissedMigration(waiter LockWaiter, latest *kv.Catalog, assignment SequenceAssignment) bool {
-	read := waiter.GetReadCatalog()
-	if read == nil || read.GetTable(assignment.entryID).GetVersion() == assignment.replacedVersion {
+	read := waiter.GetQueryRead()
+	if read == nil || SkipAssignedVersions(waiter.ListAssignments(), assignment.entryID, read.Catalog.GetTable(assignment.entryID).GetVersion()) == assignment.replacedVersion {
 		return false
 	}
 	return slices.ContainsFunc([]uint32{assignment.entryID, sequence.GetFenceEntryID(assignment.id)}, func(id uint32) bool {
-		fence := read.GetTable(id).GetWriteFence()
+		fence := read.Catalog.GetTable(id).GetWriteFence()
 		isLock := fence != nil && (!fence.AdmitsWriters || sequence.IsFenceEntryID(id))
 		return isLock && fence.TransactionId != waiter.GetID() && fence.TransactionId != latest.GetTable(id).GetWriteFence().GetTransactionId()
 	})

@@ -21,10 +21,19 @@ type LockWaiter interface {
 	WaitForTableLock(ctx context.Context, tableID uint32, fence *metapb.WriteFence) (hasWaited bool, err error)
 	// HasWaitedAfterRead reports whether the running query reads a table, and has waited for the lock of a table or a sequence.
 	HasWaitedAfterRead() bool
-	// GetReadCatalog returns the catalog at the snapshot of the running query, or nil if that reads no table.
-	GetReadCatalog() *kv.Catalog
+	// GetQueryRead describes the running query, or returns nil if that reads no table.
+	GetQueryRead() *QueryRead
+	// ListAssignments returns the transaction's committed setval calls in order.
+	ListAssignments() []SequenceAssignment
 	// GetID returns the transaction ID, or 0 before the first write or row lock.
 	GetID() uint64
+}
+
+// QueryRead is the snapshot of a query, and the tables that it reads.
+type QueryRead struct {
+	Catalog   *kv.Catalog
+	Timestamp uint64
+	TableIDs  []uint32
 }
 
 // ErrChangedDuringLockWait marks a 40001 that the previous holder of a table's lock has caused, so that a retry can succeed.

@@ -48,14 +48,15 @@ type Host interface {
 	RenewSnapshot(ctx context.Context) error
 	// LockSequence takes the sequence's exclusive lock, and keeps the snapshot.
 	LockSequence(ctx context.Context, id uint32) error
-	// WaitForSequenceUsers waits, for a limited time, until the other writers that have taken values of the sequence have ended.
-	// Only with includesAll does it wait for those that wait for a lock, or have not written yet.
-	WaitForSequenceUsers(ctx context.Context, id uint32, includesAll bool) (haveEnded bool, err error)
-	// HasSequenceUsers reports whether another open transaction has taken a value of the sequence.
-	HasSequenceUsers(ctx context.Context, id uint32) bool
-	// RecordAssignment adds to the result of ListAssignments, which has the transaction's committed setval calls in order.
+	// WaitForRunningSequenceUsers waits, for a limited time, until the other writers that have taken values of the sequence have ended
+	// or wait for a lock.
+	WaitForRunningSequenceUsers(ctx context.Context, id uint32) error
+	// MayHaveSequenceUsers is false only if no other open transaction has a value of the sequence, except the writers of lockedTableIDs.
+	MayHaveSequenceUsers(ctx context.Context, id uint32, lockedTableIDs []uint32) bool
+	// WaitForSequenceUsers waits, for a limited time, until MayHaveSequenceUsers is false.
+	WaitForSequenceUsers(ctx context.Context, id uint32, lockedTableIDs []uint32) (haveEnded bool, err error)
+	// RecordAssignment adds to the result of ListAssignments.
 	RecordAssignment(assignment SequenceAssignment)
-	ListAssignments() []SequenceAssignment
 	// GetCopyTimestamp returns the first snapshot at which a write of another table read the table, or 0.
 	GetCopyTimestamp(tableID uint32) uint64
 	// IsCopyOutdated reports whether another transaction has replaced the table, its rows or its columns since such a read.
@@ -85,10 +86,8 @@ type Transaction struct {
 	droppedCounters  []string
 	// retiredCounters has the next value that the commit requires of each replaced counter.
 	retiredCounters map[string]uint64
-	// lockedSequenceIDs has the sequences whose other users wait for the transaction.
-	lockedSequenceIDs []uint32
-	// sequenceIDsWithOpenUsers has the locked sequences of which other open transactions had values when the lock was taken.
-	sequenceIDsWithOpenUsers []uint32
+	// sequenceLocks has the sequences whose other users wait for the transaction.
+	sequenceLocks []*sequenceLock
 	// alteredCounterIDs has the counters of the sequences whose options the transaction has set, even to the same values.
 	alteredCounterIDs []uint32
 	// fenceRemovals undo the write fences that the transaction may have set.

@@ -130,13 +130,18 @@ func (c *Cache) GetNextValue(ctx context.Context, reference *Reference) (int64, 
 		if err != nil {
 			return 0, err
 		}
+		if counterValue == 0 {
+			continue
+		}
+		if isAdmitted, err := c.recordUse(ctx, reference); err != nil {
+			return 0, err
+		} else if !isAdmitted {
+			counterValue = 0
+		}
 	}
 	value, exists := getValue(&reference.Sequence, counterValue)
 	if !exists {
 		return 0, ErrExhausted
-	}
-	if reference.ID != 0 {
-		reference.Waiter.RecordSequenceUse(reference.ID)
 	}
 	return value, nil
 }

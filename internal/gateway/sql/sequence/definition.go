@@ -78,6 +78,11 @@ func WaitUntilReservationsExpire(ctx context.Context, client *kv.Client, previou
 	return wait.Sleep(ctx, maxCatalogAge)
 }
 
+// WaitUntilChangeIsKnown returns when no statement hands out a value without knowing the catalog change that was committed before commitTime.
+func WaitUntilChangeIsKnown(ctx context.Context, commitTime time.Time) error {
+	return wait.Sleep(ctx, maxCatalogAge-time.Since(commitTime))
+}
+
 // refreshStaleCatalog makes the gateway's catalog no older than the statement of reference, or maxCatalogAge.
 func (c *Cache) refreshStaleCatalog(ctx context.Context, reference *Reference) error {
 	if reference.ID == 0 {

@@ -21,8 +21,10 @@ type LockWaiter interface {
 	IsPastSequenceFence(id uint32, timestamp uint64) bool
 	// WaitForSequenceFence waits for that lock.
 	WaitForSequenceFence(ctx context.Context, id uint32, timestamp uint64) error
-	// RecordSequenceUse follows each value that the transaction takes, and adds to the result of ListUsedSequenceIDs.
+	// RecordSequenceUse follows the first value that the transaction takes, and adds to the result of ListUsedSequenceIDs.
 	RecordSequenceUse(id uint32)
+	// RemoveLastSequenceUse undoes the first RecordSequenceUse of a sequence.
+	RemoveLastSequenceUse()
 	ListUsedSequenceIDs() []uint32
 }
 
@@ -34,6 +36,27 @@ func (c *Cache) findBlockingFence(reference *Reference) uint64 {
 		return 0
 	}
 	return fence.Timestamp
+}
+
+// recordUse follows each value, and reports whether the transaction may have it. The first value of a transaction is announced before
+// the lock is checked again, so the lock's holder lists the transaction, or the transaction sees the lock.
+func (c *Cache) recordUse(ctx context.Context, reference *Reference) (isAdmitted bool, err error) {
+	if reference.ID == 0 || slices.Contains(reference.Waiter.ListUsedSequenceIDs(), reference.ID) {
+		return true, nil
+	}
+	reference.Waiter.RecordSequenceUse(reference.ID)
+	used := reference.Sequence
+	if err := c.refreshStaleCatalog(ctx, reference); err != nil {
+		return false, err
+	}
+	isAdmitted = c.findBlockingFence(reference) == 0
+	// The holder may have committed already.
+	_, err = c.updateDefinition(ctx, reference, false)
+	if !isAdmitted || CompareVersions(&reference.Sequence, &used) != 0 {
+		reference.Waiter.RemoveLastSequenceUse()
+		return false, err
+	}
+	return true, err
 }
 
 // WaitUntilUnlocked waits while another transaction has an uncommitted change of the sequence.

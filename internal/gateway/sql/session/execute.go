@@ -226,7 +226,7 @@ func (p *portal) openQuery(plan *cachedPlan, isAnalyzed bool) (*exec.Query, erro
 	}
 	if !p.isInternal {
 		p.transaction.RecordReads(plan.Statement)
-		p.readCatalog = p.transaction.GetReadCatalog()
+		p.queryRead = p.transaction.GetQueryRead()
 	}
 	if isWriting(plan) {
 		p.portals.startOthers(p)

@@ -11,6 +11,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/exec"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/activity"
+	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 )
 
@@ -64,8 +65,8 @@ type result struct {
 	query    *exec.Query
 	// reader is that of query, once the transaction has gone on with another.
 	reader *kv.Reader
-	// readCatalog is the transaction's GetReadCatalog for query.
-	readCatalog *kv.Catalog
+	// queryRead is the transaction's GetQueryRead for query.
+	queryRead *ddl.QueryRead
 	// cursor is the portal from which a FETCH takes up to fetchCount rows.
 	cursor     *portal
 	fetchCount int64
@@ -163,8 +164,8 @@ func (p *portal) takeRow() (row []types.Datum, err error) {
 		return row, nil
 	case p.query != nil:
 		if p.reader != nil {
-			defer p.transaction.SetReadCatalog(p.transaction.GetReadCatalog())
-			p.transaction.SetReadCatalog(p.readCatalog)
+			defer p.transaction.SetQueryRead(p.transaction.GetQueryRead())
+			p.transaction.SetQueryRead(p.queryRead)
 		}
 		row, p.finalError = p.query.Next(p.getContext())
 		if row != nil {

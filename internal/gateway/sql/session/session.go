@@ -58,7 +58,7 @@ func (e *Engine) OpenSession(client Client, login Login, clientAddress string, s
 	s.portals.initialize(&s.components)
 	s.transaction = transaction.New(&e.services, login.role.ID, state, &s.portals, s.sendNotice)
 	s.backend = e.registry.Add(client, login.role, clientAddress, state.Current, s.transaction)
-	s.transaction.ProcessID, s.transaction.ListSessions = s.backend.ProcessID, s.engine.registry.List
+	s.transaction.ProcessID, s.transaction.ListSequenceUsers = s.backend.ProcessID, s.engine.registry.ListSequenceUsers
 	return s, nil
 }
 

@@ -70,7 +70,7 @@ func (t *Transaction) AssignSequence(ctx context.Context, target *catalog.Object
 		return err
 	}
 	assignment, err := t.services.Schemas.AssignSequence(ctx, t, target, value, isCalled)
-	if err == nil && !t.hasSnapshotPerStatement() {
+	if err == nil {
 		t.RecordAssignment(assignment)
 	}
 	return err

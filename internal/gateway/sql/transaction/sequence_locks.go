@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
@@ -40,43 +41,98 @@ func (t *Transaction) WaitForSequenceFence(ctx context.Context, id uint32, times
 	return nil
 }
 
-// ListUsedSequenceIDs implements sequence.LockWaiter. Any goroutine may call it.
-func (t *Transaction) ListUsedSequenceIDs() []uint32 {
-	if ids := t.usedSequenceIDs.Load(); ids != nil {
+// sharedIDs is a list without duplicates that one goroutine changes and any may read.
+type sharedIDs struct{ ids atomic.Pointer[[]uint32] }
+
+func (s *sharedIDs) list() []uint32 {
+	if ids := s.ids.Load(); ids != nil {
 		return *ids
 	}
 	return nil
 }
 
-// RecordSequenceUse implements sequence.LockWaiter.
-func (t *Transaction) RecordSequenceUse(id uint32) {
-	if ids := t.ListUsedSequenceIDs(); !slices.Contains(ids, id) {
-		t.usedSequenceIDs.Store(new(append(ids, id)))
+func (s *sharedIDs) add(id uint32) {
+	if ids := s.list(); !slices.Contains(ids, id) {
+		s.ids.Store(new(append(ids, id)))
 	}
 }
 
-// WaitForSequenceUsers implements ddl.Host. The lock for which a user waits may be one of this transaction.
-func (t *Transaction) WaitForSequenceUsers(ctx context.Context, id uint32, includesAll bool) (haveEnded bool, err error) {
-	pollContext, cancel := context.WithTimeout(ctx, min(sequenceUsersTimeout, cmp.Or(t.settings.Current.LockTimeout, sequenceUsersTimeout)))
-	defer cancel()
-	isAwaited := func(user *metapb.Session) bool { return includesAll || user.TransactionId != 0 && user.WaitEvent == "" }
-	for {
-		if !slices.ContainsFunc(t.listSequenceUsers(pollContext, id), isAwaited) || wait.Sleep(pollContext, sequenceUsersPollInterval) != nil {
-			return pollContext.Err() == nil, context.Cause(ctx)
+func (s *sharedIDs) truncate(count int) {
+	if ids := s.list(); count == 0 {
+		s.ids.Store(nil)
+	} else if count < len(ids) {
+		s.ids.Store(new(ids[:count:count]))
+	}
+}
+
+// ListUsedSequenceIDs implements sequence.LockWaiter. Any goroutine may call it.
+func (t *Transaction) ListUsedSequenceIDs() []uint32 { return t.usedSequenceIDs.list() }
+
+// RecordSequenceUse implements sequence.LockWaiter.
+func (t *Transaction) RecordSequenceUse(id uint32) { t.usedSequenceIDs.add(id) }
+
+// RemoveLastSequenceUse implements sequence.LockWaiter.
+func (t *Transaction) RemoveLastSequenceUse() {
+	t.usedSequenceIDs.truncate(len(t.ListUsedSequenceIDs()) - 1)
+}
+
+// ListWrittenTableIDs returns tables whose change by another transaction keeps this one from committing the values that it has taken
+// from sequences. Any goroutine may call it.
+func (t *Transaction) ListWrittenTableIDs() []uint32 { return t.writtenTableIDs.list() }
+
+// reportWrittenTables adds the statement's tables to ListWrittenTableIDs, unless ROLLBACK TO can undo its writes.
+func (t *Transaction) reportWrittenTables() {
+	if len(t.savepoints) == 0 {
+		for _, tableID := range t.statement.usedTableIDs {
+			t.writtenTableIDs.add(tableID)
 		}
 	}
 }
 
-// HasSequenceUsers implements ddl.Host.
-func (t *Transaction) HasSequenceUsers(ctx context.Context, id uint32) bool {
-	ctx, cancel := context.WithTimeout(ctx, sequenceUsersTimeout)
-	defer cancel()
-	return len(t.listSequenceUsers(ctx, id)) > 0
+// settleWrittenTables follows a statement. The commit does not depend on the tables of one that has written no row.
+func (t *Transaction) settleWrittenTables() {
+	if t.writtenRowCount > t.statement.writtenRowCount {
+		t.reportWrittenTables()
+	} else if len(t.statement.usedTableIDs) > 0 {
+		t.writtenTableIDs.truncate(t.statement.writtenTableIDCount)
+	}
+	t.statement.usedTableIDs = t.statement.usedTableIDs[:0]
 }
 
-func (t *Transaction) listSequenceUsers(ctx context.Context, id uint32) []*metapb.Session {
-	sessions, _ := t.ListSessions(ctx)
-	return slices.DeleteFunc(sessions, func(other *metapb.Session) bool {
-		return other.ProcessId == t.ProcessID || !slices.Contains(other.SequenceIds, id)
+// WaitForRunningSequenceUsers implements ddl.Host. The lock for which a user waits may be one of this transaction.
+func (t *Transaction) WaitForRunningSequenceUsers(ctx context.Context, id uint32) error {
+	_, err := t.pollSequenceUsers(ctx, func(ctx context.Context) bool {
+		users, _ := t.ListSequenceUsers(ctx, id)
+		return slices.ContainsFunc(users, func(user *metapb.Session) bool {
+			return user.ProcessId != t.ProcessID && user.TransactionId != 0 && user.WaitEvent == ""
+		})
+	})
+	return err
+}
+
+// WaitForSequenceUsers implements ddl.Host.
+func (t *Transaction) WaitForSequenceUsers(ctx context.Context, id uint32, lockedTableIDs []uint32) (haveEnded bool, err error) {
+	return t.pollSequenceUsers(ctx, func(ctx context.Context) bool { return t.MayHaveSequenceUsers(ctx, id, lockedTableIDs) })
+}
+
+func (t *Transaction) pollSequenceUsers(ctx context.Context, hasUsers func(context.Context) bool) (haveEnded bool, err error) {
+	pollContext, cancel := context.WithTimeout(ctx, min(sequenceUsersTimeout, cmp.Or(t.settings.Current.LockTimeout, sequenceUsersTimeout)))
+	defer cancel()
+	// lock_timeout bounds only the wait that follows a listing with a user.
+	for listContext := ctx; hasUsers(listContext); listContext = pollContext {
+		if wait.Sleep(pollContext, sequenceUsersPollInterval) != nil {
+			return false, context.Cause(ctx)
+		}
+	}
+	return true, context.Cause(ctx)
+}
+
+// MayHaveSequenceUsers implements ddl.Host.
+func (t *Transaction) MayHaveSequenceUsers(ctx context.Context, id uint32, lockedTableIDs []uint32) bool {
+	ctx, cancel := context.WithTimeout(ctx, sequenceUsersTimeout)
+	defer cancel()
+	users, isComplete := t.ListSequenceUsers(ctx, id)
+	return !isComplete || slices.ContainsFunc(users, func(user *metapb.Session) bool {
+		return user.ProcessId != t.ProcessID && !slices.ContainsFunc(user.WrittenTableIds, func(tableID uint32) bool { return slices.Contains(lockedTableIDs, tableID) })
 	})
 }

@@ -114,6 +114,8 @@ func (t *Transaction) ReleaseSnapshot() {
 	}
 	t.dropSnapshot()
 	t.isSnapshotUsed, t.keyChanges, t.copiedTables, t.assignments = false, nil, nil, nil
+	t.usedSequenceIDs.truncate(0)
+	t.writtenTableIDs.truncate(0)
 	t.foreignKeys.DiscardChecks()
 }
 
@@ -124,7 +126,7 @@ func (t *Transaction) BeginTentative(ctx context.Context) error {
 		return err
 	}
 	err := t.loadCatalog()
-	t.isTentative = err == nil
+	t.isTentative, t.statement.queryRead = err == nil, nil
 	return err
 }
 
@@ -143,6 +145,9 @@ func (t *Transaction) ConfirmSnapshot(ctx context.Context) error {
 		t.isTentative = false
 		t.confirmationError = t.reader.Confirm(ctx)
 		t.hasSnapshotSinceInput = t.confirmationError == nil
+		if read := t.statement.queryRead; read != nil && t.confirmationError == nil {
+			read.Timestamp = t.reader.Snapshot().Timestamp
+		}
 	}
 	return t.confirmationError
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
 	"ordex.invalid/ordex.git/internal/gateway/sql/foreignkey"
 )
 
@@ -12,6 +13,7 @@ type statementStart struct {
 	// isFirst reports that no earlier statement has used a snapshot.
 	isFirst                       bool
 	writtenBytes, writtenRowCount int
+	writtenTableIDCount           int
 	copiedTables                  []copiedTable
 	foreignKeys                   foreignkey.Queue
 	// usedTableCount is the length of writtenTables.
@@ -20,11 +22,12 @@ type statementStart struct {
 	expectedEntries expectedEntries
 	awaitedBuild    *indexBuild
 	// These two describe the current attempt of a query. The lock is that of a table or a sequence.
-	readCatalog      *kv.Catalog
+	queryRead        *ddl.QueryRead
 	hasWaitedForLock bool
-	// The other fields accumulate over the statement's attempts. lockedTableIDs has the tables that it uses with ChangesRows.
-	lockedTableIDs   []uint32
-	bulkRestartCount int
+	// The other fields accumulate over the statement's attempts. lockedTableIDs has the tables that it uses with ChangesRows,
+	// and usedTableIDs all that it writes or locks.
+	lockedTableIDs, usedTableIDs []uint32
+	bulkRestartCount             int
 }
 
 // BeginStatement precedes the first attempt of a statement.
@@ -32,7 +35,8 @@ func (t *Transaction) BeginStatement() {
 	t.statement = statementStart{
 		isFirst: !t.isSnapshotUsed, writtenBytes: t.writtenBytes, writtenRowCount: t.writtenRowCount,
 		copiedTables: t.copiedTables, foreignKeys: t.foreignKeys, lockedTableIDs: t.statement.lockedTableIDs[:0],
-		usedTableCount: len(t.writtenTables),
+		usedTableCount:      len(t.writtenTables),
+		writtenTableIDCount: len(t.writtenTableIDs.list()), usedTableIDs: t.statement.usedTableIDs[:0],
 	}
 	t.keyChanges = nil
 }
@@ -41,6 +45,7 @@ func (t *Transaction) BeginStatement() {
 func (t *Transaction) EndStatement() {
 	t.ResumeUpdates()
 	t.statement.expectedEntries = expectedEntries{}
+	t.settleWrittenTables()
 	if t.advisoryLocks != nil {
 		t.advisoryLocks.ReleaseUnused()
 	}

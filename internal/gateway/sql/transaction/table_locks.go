@@ -53,7 +53,7 @@ func (t *Transaction) WaitForTableLock(ctx context.Context, tableID uint32, fenc
 
 // HasWaitedAfterRead implements ddl.LockWaiter.
 func (t *Transaction) HasWaitedAfterRead() bool {
-	return t.statement.readCatalog != nil && t.statement.hasWaitedForLock
+	return t.statement.queryRead != nil && t.statement.hasWaitedForLock
 }
 
 // ReleaseAwaitedLocks implements ddl.Host.

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/base/version"
-	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 )
 
@@ -22,9 +22,12 @@ type copiedTable struct {
 // RecordReads precedes each attempt of a client's query, so that a schema change of the transaction cannot discard
 // a concurrent write that the query has missed.
 func (t *Transaction) RecordReads(statement *planner.Statement) {
-	t.statement.readCatalog, t.statement.hasWaitedForLock = nil, false
+	t.statement.queryRead, t.statement.hasWaitedForLock = nil, false
 	t.visitReadTables(statement, func(tableID uint32) {
-		t.statement.readCatalog = t.reader.Snapshot().Catalog
+		if t.statement.queryRead == nil {
+			t.statement.queryRead = &ddl.QueryRead{Catalog: t.reader.Snapshot().Catalog, Timestamp: t.reader.Snapshot().Timestamp}
+		}
+		t.statement.queryRead.TableIDs = append(t.statement.queryRead.TableIDs, tableID)
 		if t.schemaChanges != nil {
 			t.schemaChanges.RecordRead(tableID)
 		}
@@ -37,13 +40,11 @@ func (t *Transaction) RecordReads(statement *planner.Statement) {
 	})
 }
 
-// GetReadCatalog implements ddl.LockWaiter.
-func (t *Transaction) GetReadCatalog() *kv.Catalog { return t.statement.readCatalog }
+// GetQueryRead implements ddl.LockWaiter.
+func (t *Transaction) GetQueryRead() *ddl.QueryRead { return t.statement.queryRead }
 
-// SetReadCatalog precedes the resumption of an earlier statement's query. readCatalog is what GetReadCatalog gave for that query.
-func (t *Transaction) SetReadCatalog(readCatalog *kv.Catalog) {
-	t.statement.readCatalog = readCatalog
-}
+// SetQueryRead precedes the resumption of an earlier statement's query. read is what GetQueryRead gave for that query.
+func (t *Transaction) SetQueryRead(read *ddl.QueryRead) { t.statement.queryRead = read }
 
 // LockReferencedTables precedes a client's query. If it reports a new lock, the query must be planned again.
 func (t *Transaction) LockReferencedTables(ctx context.Context, statement *planner.Statement) (hasLocked bool, err error) {
@@ -94,10 +95,13 @@ func (t *Transaction) GetCopyTimestamp(tableID uint32) uint64 {
 // IsCopyOutdated implements ddl.Host.
 func (t *Transaction) IsCopyOutdated(committed *catalog.Table) bool {
 	return slices.ContainsFunc(t.copiedTables, func(copied copiedTable) bool {
-		if copied.ID == committed.ID {
-			return copied.Version < cmp.Or(committed.OldestWritableVersion, committed.Version) && (!copied.areWritesDeclared || !hasSameRows(copied.Table, committed))
+		switch {
+		case copied.ID != committed.ID:
+			return copied.GetKey() == committed.GetKey() && !t.schemaChanges.HasChanged(copied.Table)
+		case !copied.areWritesDeclared:
+			return ddl.SkipAssignedVersions(t.assignments, copied.ID, copied.Version) < committed.Version
 		}
-		return copied.GetKey() == committed.GetKey() && !t.schemaChanges.HasChanged(copied.Table)
+		return copied.Version < cmp.Or(committed.OldestWritableVersion, committed.Version) && !hasSameRows(copied.Table, committed)
 	})
 }
 

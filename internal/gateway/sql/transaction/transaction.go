@@ -59,8 +59,8 @@ type Portals interface {
 type Transaction struct {
 	// ProcessID identifies the session in lists of locks.
 	ProcessID int32
-	// ListSessions returns the sessions of every gateway, and a warning if some are missing.
-	ListSessions func(ctx context.Context) (sessions []*metapb.Session, warning string)
+	// ListSequenceUsers returns the sessions of every gateway whose transaction has taken a value of the sequence.
+	ListSequenceUsers func(ctx context.Context, sequenceID uint32) (users []*metapb.Session, isComplete bool)
 
 	services   *Services
 	settings   *settings.State
@@ -107,8 +107,9 @@ type Transaction struct {
 	awaitedFences []uint64
 	// awaitedSequenceFences has the last such timestamp of each sequence, by ID.
 	awaitedSequenceFences map[uint32]uint64
-	// usedSequenceIDs has the sequences that have given values to the transaction. The activity listing reads it too.
-	usedSequenceIDs atomic.Pointer[[]uint32]
+	// usedSequenceIDs has the sequences that have given values to the transaction. writtenTableIDs has tables whose change by
+	// another transaction keeps it from committing those values. The activity listing reads both.
+	usedSequenceIDs, writtenTableIDs sharedIDs
 	// lockedTableIDs has the tables that the transaction has used with ChangesRows.
 	lockedTableIDs []uint32
 	updatePauses   []updatePause
@@ -183,6 +184,5 @@ func (t *Transaction) end(isCommitted bool) {
 	t.settings.EndTransaction(isCommitted)
 	t.startTime, t.savepoints = 0, nil
 	t.foreignKeys, t.awaitedFences, t.awaitedSequenceFences = foreignkey.Queue{}, nil, nil
-	t.usedSequenceIDs.Store(nil)
 	t.setStatus(StatusIdle)
 }

@@ -48,6 +48,11 @@ func (t *Transaction) UseTable(ctx context.Context, table *catalog.Table, use Ta
 	t.writtenTables = appendUnique(t.writtenTables, table)
 	if t.schemaChanges == nil || !t.schemaChanges.HasChanged(table) {
 		t.GetWrites().UseTable(table.ID, table.Version)
+		t.statement.usedTableIDs = appendUnique(t.statement.usedTableIDs, table.ID)
+		// A restart of the statement would keep only the values of earlier statements.
+		if len(t.ListUsedSequenceIDs()) == 0 {
+			t.reportWrittenTables()
+		}
 	}
 	return nil
 }
