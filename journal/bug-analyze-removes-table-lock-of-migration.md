@@ -9,5 +9,3 @@
 - **Test:** `TestConcurrentSchemaChanges` in `sql/transaction`: "other changes of a table wait for a migration".
 - **Cost:** These statements wait. PostgreSQL's setval does not, but here the position of a column's sequence is in the table's
   descriptor.
-- **Remains:** A change that was made before the migration took its lock, and commits afterwards, still fails the migration with
-  40001.

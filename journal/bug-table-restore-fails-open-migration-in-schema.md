@@ -2,5 +2,7 @@
 
 - **Found by:** An independent tester of the operator's tools (a model).
 - **Symptom:** `restore --table` makes an open transaction that creates a table in the same schema fail with 40001, except in `public`.
-- **Open:** Both change the version of the schema, which keeps a DROP SCHEMA from orphaning a table. No fix was tried.
-- **Test:** `table_restore_fails_open_migration_in_schema.py` in testing/knownbugs, an expected failure.
+- **Cause:** Each new member gave its schema, and its owner's role, a new version, so that a concurrent DROP could not also commit.
+- **Fix:** From cluster version 3, all schemas and roles follow the rule of `public` (`ddl/required_objects.go`): a creator's commit uses the object as a writer uses a table, and a removal requires that nothing has used it since it looked for members. A creator also compares the names of row types and column sequences with the latest catalog, which meta does not.
+- **Test:** `TestCreatorsInOneSchemaDoNotConflict`. `TestRemovalOfSchemaOrRoleConflictsWithNewRequirement` guards against orphans, and passed before too.
+- **Cost:** One more snapshot for such a commit. As in `public`, two commits within the same instant can give a column's sequence or an enum the name of a new table. At version 2 creators still conflict, since old gateways check only the version.

@@ -176,7 +176,7 @@ type tableEdit struct {
 	keepsWriters bool
 	// isFirstStep refuses a table or column that was renamed since the statement resolved it. A retry resolves the names again.
 	isFirstStep bool
-	// waiter is nil for an edit that does not wait for the table's lock.
+	// waiter is nil for an edit that gives errTableLocked in place of a wait for the table's lock.
 	waiter LockWaiter
 }
 
@@ -186,6 +186,8 @@ func (m *Manager) buildEditChange(ctx context.Context, snapshot *kv.Snapshot, ta
 		if _, err := waitForTableLock(ctx, edit.waiter, snapshot, target.ID); err != nil {
 			return nil, err
 		}
+	} else if isTableLocked(snapshot.Catalog.GetTable(target.ID)) {
+		return nil, errTableLocked
 	}
 	schema, err := m.LoadCatalog(snapshot)
 	if err != nil {
@@ -256,7 +258,7 @@ func (m *Manager) removeAbandonedIndexes(ctx context.Context, jobs []*metapb.Job
 	if err := m.removeAbandonedChecks(ctx); err != nil {
 		return err
 	}
-	return m.removeBuildingIndexes(ctx, func(snapshot *kv.Snapshot, index *catalog.Index) bool {
+	err := m.removeBuildingIndexes(ctx, func(snapshot *kv.Snapshot, index *catalog.Index) bool {
 		if index.BuilderJobID == 0 {
 			return index.BuilderSnapshot < snapshot.GCWatermark
 		}
@@ -264,13 +266,20 @@ func (m *Manager) removeAbandonedIndexes(ctx context.Context, jobs []*metapb.Job
 		return len(jobs) > 0 && index.BuilderJobID <= jobs[len(jobs)-1].Id &&
 			!slices.ContainsFunc(jobs, func(job *metapb.Job) bool { return job.Id == index.BuilderJobID && job.IsOpen() })
 	})
+	if errors.Is(err, errTableLocked) {
+		return nil
+	}
+	return err
 }
 
-// removeBuildingIndexes removes the selected building indexes, and the staging tables that hold them.
+// removeBuildingIndexes removes the selected building indexes, and the staging tables that hold them. It gives
+// errTableLocked if it has left those of a locked table.
 func (m *Manager) removeBuildingIndexes(ctx context.Context, isSelected func(*kv.Snapshot, *catalog.Index) bool) error {
-	return m.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
+	var lockError error
+	err := m.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
 		var changes []*metapb.TableChange
 		var errs error
+		lockError = nil
 		for _, stored := range snapshot.Catalog.Tables {
 			if !slices.ContainsFunc(stored.Indexes, func(index *metapb.Index) bool { return index.Name == "" }) {
 				continue
@@ -286,6 +295,10 @@ func (m *Manager) removeBuildingIndexes(ctx context.Context, isSelected func(*kv
 			if len(next.Indexes) == len(previous.Indexes) {
 				continue
 			}
+			if isTableLocked(stored) {
+				lockError = errTableLocked
+				continue
+			}
 			if len(next.Indexes) == 0 {
 				next = nil
 			}
@@ -297,4 +310,5 @@ func (m *Manager) removeBuildingIndexes(ctx context.Context, isSelected func(*kv
 		}
 		return &metapb.CatalogChange{Tables: changes}, errs
 	})
+	return cmp.Or(err, lockError)
 }

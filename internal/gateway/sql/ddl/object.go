@@ -28,6 +28,9 @@ func (c objectChange) encode() (change *metapb.TableChange, err error) {
 		if isPublicSchema(c.committed) && isPublicSchema(c.working) {
 			// A transaction that adds a member needs only the name. A rename or a drop still fails it.
 			change.Table.OldestWritableVersion = 1
+		} else if c.committed != nil && isSchemaOrRole(c.committed) && !c.isRemoval() {
+			// An earlier version may have had another name.
+			change.Table.OldestWritableVersion = c.committed.Version
 		}
 		change.Table.Definition, err = c.working.EncodeDescriptor()
 	}
@@ -79,6 +82,7 @@ func (t *Transaction) setEntry(id uint32, entry catalog.Entry) {
 
 // putEntry adds or replaces an entry of the private catalog. Each entry that it newly needs gets a new version, so
 // that this transaction and one that drops or changes that entry without knowing of the dependency cannot both commit.
+// required_objects.go has the exceptions.
 func (t *Transaction) putEntry(entry catalog.Entry) {
 	var previousIDs []uint32
 	if previous := t.schema.GetEntry(entry.GetID()); previous != nil {
@@ -86,13 +90,13 @@ func (t *Transaction) putEntry(entry catalog.Entry) {
 	}
 	t.setEntry(entry.GetID(), entry)
 	for _, id := range listRequiredIDs(t.schema, entry) {
-		if required := t.schema.GetEntry(id); required != nil && !slices.Contains(previousIDs, id) && id != catalog.AdministratorID {
+		if required := t.schema.GetEntry(id); required != nil && !slices.Contains(previousIDs, id) && id != catalog.AdministratorID && !t.isUsedAtCommit(entry, required) {
 			t.replaceEntry(required, catalog.CloneEntry(required))
 		}
 	}
 }
 
-// listRequiredIDs returns the entries that entry refers to, and its schema unless that is "public" (public_schema.go).
+// listRequiredIDs returns the entries that entry refers to, and its schema unless that is "public" (required_objects.go).
 func listRequiredIDs(source *catalog.Catalog, entry catalog.Entry) []uint32 {
 	ids := catalog.ListReferencedIDs(entry)
 	if schema := source.FindObject(catalog.KindSchema, entry.GetProperties().Schema); schema != nil {

@@ -89,6 +89,11 @@ func (s *statement) buildCheck(table *catalog.Table, build checkBuild) error {
 	var pending catalog.Check
 	err := s.editUnlockedTable(table, tableEdit{isFirstStep: true, apply: func(_ *catalog.Catalog, current *catalog.Table) error {
 		pending = catalog.Check{}
+		// The removal of an earlier attempt's constraint may have been waiting for the table's lock too.
+		current.Checks = slices.DeleteFunc(current.Checks, func(check catalog.Check) bool {
+			isAbandoned, _ := s.manager.isCheckAbandoned(s.ctx, s.host.GetReader().Snapshot(), check)
+			return isAbandoned
+		})
 		check, err := build.add(current)
 		if err == nil {
 			check.IsNotValid, check.BuilderSnapshot = true, s.host.GetReader().Snapshot().Timestamp
@@ -107,8 +112,15 @@ func (s *statement) buildCheck(table *catalog.Table, build checkBuild) error {
 		err = s.editUnlockedTable(table, publication)
 	}
 	if err != nil && pending.IsPending() {
+		isMarked := pending.Builder.TransactionID == 0
 		s.manager.undoStep(func(ctx context.Context) error {
-			return s.manager.editTable(ctx, table, newPendingCheckEdit(pending, removeCheck))
+			err := s.manager.editTable(ctx, table, newPendingCheckEdit(pending, removeCheck))
+			if errors.Is(err, errTableLocked) && !isMarked {
+				// This makes the constraint abandoned for every gateway.
+				_, abortError := s.manager.client.Meta.Abort(ctx, []*metapb.TransactionRef{getBuilder(pending)}, false)
+				isMarked = abortError == nil
+			}
+			return err
 		})
 	}
 	return err
@@ -151,6 +163,9 @@ func (m *Manager) removeAbandonedChecks(ctx context.Context) error {
 			return err
 		}
 		for _, table := range schema.ListTables() {
+			if isTableLocked(reader.Snapshot().Catalog.GetTable(table.ID)) {
+				continue
+			}
 			for _, check := range table.Checks {
 				isAbandoned, statusError := m.isCheckAbandoned(ctx, reader.Snapshot(), check)
 				if err = errors.Join(err, statusError); isAbandoned {
@@ -162,11 +177,14 @@ func (m *Manager) removeAbandonedChecks(ctx context.Context) error {
 	})
 }
 
+func getBuilder(check catalog.Check) *metapb.TransactionRef {
+	return &metapb.TransactionRef{Id: check.Builder.TransactionID, GatewayId: check.Builder.GatewayID, Snapshot: check.BuilderSnapshot}
+}
+
 func (m *Manager) isCheckAbandoned(ctx context.Context, snapshot *kv.Snapshot, check catalog.Check) (bool, error) {
 	if !check.IsPending() || check.Builder.TransactionID == 0 {
 		return check.IsPending() && check.BuilderSnapshot < snapshot.GCWatermark, nil
 	}
-	builder := &metapb.TransactionRef{Id: check.Builder.TransactionID, GatewayId: check.Builder.GatewayID, Snapshot: check.BuilderSnapshot}
-	reply, err := m.client.Meta.Abort(ctx, []*metapb.TransactionRef{builder}, true)
+	reply, err := m.client.Meta.Abort(ctx, []*metapb.TransactionRef{getBuilder(check)}, true)
 	return err == nil && reply.Statuses[0].Decision != metapb.Decision_DECISION_PENDING, err
 }

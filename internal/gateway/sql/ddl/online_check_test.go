@@ -51,3 +51,32 @@ func TestCheckOfDeadGatewayIsRemovedBesideAnOlderSnapshot(t *testing.T) {
 	other.Expect("INSERT INTO items VALUES (-1)", "INSERT 0 1")
 	reader.Expect("SELECT * FROM items", "1")
 }
+
+func TestFailedOnlineChangeKeepsLockOfMigration(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	migrator, builder := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
+	const change = "ALTER TABLE items ADD CONSTRAINT positive CHECK (amount > 0)"
+	migrator.MustRun("CREATE TABLE items (amount int); INSERT INTO items VALUES (0)")
+	for _, isRepeated := range []bool{false, true} {
+		for _, store := range c.Stores {
+			store.Pause()
+		}
+		var building sync.WaitGroup
+		building.Go(func() { builder.Expect(change, "ERROR 23514") })
+		const countChecks = "SELECT relchecks FROM pg_class WHERE relname = 'items'"
+		migrator.WaitUntil(countChecks, "1")
+		migrator.MustRun("BEGIN; ALTER TABLE items ALTER amount SET DEFAULT 1")
+		for _, store := range c.Stores {
+			store.Resume()
+		}
+		building.Wait()
+		if isRepeated {
+			building.Go(func() { builder.Expect(change, "ERROR 23514") })
+			migrator.WaitUntil("SELECT count(*) FROM pg_locks WHERE NOT granted", "1")
+		}
+		migrator.Expect("COMMIT", "COMMIT")
+		building.Wait()
+		migrator.WaitUntil(countChecks, "0")
+	}
+}

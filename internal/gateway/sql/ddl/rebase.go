@@ -32,10 +32,8 @@ func (t *Transaction) Rebase(committed *catalog.Catalog) (*catalog.Catalog, erro
 	entries := slices.DeleteFunc(committed.ListEntries(), func(entry catalog.Entry) bool { return replacedIDs[entry.GetID()] || addedKeys[entry.GetKey()] })
 	// An unchanged catalog keeps its version, and so its cached plans.
 	if rebased := catalog.NewFromEntries(t.newPrivateVersion(), append(entries, added...)); !slices.Equal(rebased.ListEntries(), t.schema.ListEntries()) {
-		if t.addsPublicMember() {
-			if err := t.checkSamePublicSchema(rebased); err != nil {
-				return nil, err
-			}
+		if err := t.checkRequirements(committed); err != nil {
+			return nil, err
 		}
 		t.schema = t.host.ApplySearchPath(rebased)
 	}

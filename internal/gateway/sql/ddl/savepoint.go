@@ -28,11 +28,15 @@ func (t *Transaction) TakeSavepoint(ctx context.Context) (*Savepoint, error) {
 	if err := t.StageIndexes(ctx); err != nil {
 		return nil, err
 	}
+	return t.captureState(), nil
+}
+
+func (t *Transaction) captureState() *Savepoint {
 	return &Savepoint{
 		schema: t.schema, baseVersion: t.baseVersion, changes: cloneChanges(t.changes), objectChanges: maps.Clone(t.objectChanges),
 		droppedCounterCount: len(t.droppedCounters), settings: t.settings, fenceCount: len(t.fenceRemovals),
 		retiredCounters: maps.Clone(t.retiredCounters), alteredCounterCount: len(t.alteredCounterIDs), lockedSequenceCount: len(t.sequenceLocks),
-	}, nil
+	}
 }
 
 // RemoveFencesAfter precedes the release of the locks that were taken after savepoint, which is nil for the beginning.
@@ -54,12 +58,16 @@ func (t *Transaction) RemoveFencesAfter(ctx context.Context, savepoint *Savepoin
 // RollBackTo undoes the changes after savepoint. It is legal after an error. The indexes that were
 // staged since then end with their staging tables.
 func (t *Transaction) RollBackTo(savepoint *Savepoint) {
+	clear(t.unstagedSplitKeys)
+	t.restoreState(savepoint)
+}
+
+func (t *Transaction) restoreState(savepoint *Savepoint) {
 	t.settings, t.baseVersion = savepoint.settings, savepoint.baseVersion
 	t.retiredCounters = maps.Clone(savepoint.retiredCounters)
 	t.objectChanges = maps.Clone(savepoint.objectChanges)
 	t.schema, t.changes = savepoint.schema, cloneChanges(savepoint.changes)
 	t.droppedCounters = t.droppedCounters[:savepoint.droppedCounterCount]
-	clear(t.unstagedSplitKeys)
 	t.alteredCounterIDs = t.alteredCounterIDs[:savepoint.alteredCounterCount]
 	t.sequenceLocks = t.sequenceLocks[:savepoint.lockedSequenceCount]
 	t.adoptEarlierAssignments()

@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"context"
+	"errors"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -92,6 +93,23 @@ func (t *Transaction) Execute(ctx context.Context, node *pg.Node, evaluation *ex
 	if t.host.GetPrincipal().Name == "" {
 		return sqlerror.New(pgerrcode.InsufficientPrivilege, "the current role has been dropped or revoked")
 	}
+	if isAlone || !t.host.IsReadCommitted() {
+		return t.executeOnce(ctx, node, evaluation, isAlone)
+	}
+	// After a wait for a lock, the statement starts again from what the holder has committed. It keeps its locks.
+	for {
+		initial := t.captureState()
+		if err := t.executeOnce(ctx, node, evaluation, isAlone); !errors.Is(err, ErrChangedDuringLockWait) {
+			return err
+		}
+		t.restoreState(initial)
+		if err := t.host.RenewSnapshot(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (t *Transaction) executeOnce(ctx context.Context, node *pg.Node, evaluation *expr.Context, isAlone bool) error {
 	t.schema = t.host.ApplySearchPath(t.schema)
 	t.adoptEarlierAssignments()
 	s := &statement{Transaction: t, ctx: ctx, evaluation: evaluation, isAlone: isAlone}
@@ -103,7 +121,7 @@ func (t *Transaction) Execute(ctx context.Context, node *pg.Node, evaluation *ex
 	if err != nil {
 		return err
 	}
-	return t.waitForLockedTables(ctx, previous)
+	return t.waitForLockedTables(ctx, previous, !isAlone)
 }
 
 func (s *statement) executeNode(node *pg.Node) error {

@@ -51,8 +51,9 @@ func waitForTableLock(ctx context.Context, waiter LockWaiter, snapshot *kv.Snaps
 }
 
 // waitForLockedTables follows a statement, for the tables that it has changed without locking them. previous has the
-// versions from before the statement.
-func (t *Transaction) waitForLockedTables(ctx context.Context, previous *catalog.Catalog) error {
+// versions from before the statement. With sharesLocks, later migrations of those tables wait for the transaction, since one of the two
+// commits would be refused.
+func (t *Transaction) waitForLockedTables(ctx context.Context, previous *catalog.Catalog, sharesLocks bool) error {
 	for _, tableID := range slices.Sorted(maps.Keys(t.changes)) {
 		if change := t.changes[tableID]; change.committed == nil || change.lockTimestamp != 0 || previous.GetEntry(tableID) == t.schema.GetEntry(tableID) {
 			continue
@@ -60,6 +61,9 @@ func (t *Transaction) waitForLockedTables(ctx context.Context, previous *catalog
 		hasWaited, err := waitForTableLock(ctx, t.host, t.host.GetReader().Snapshot(), tableID)
 		if hasWaited {
 			err = markLockWaitConflict(t.host.RenewSnapshot(ctx))
+		}
+		if err == nil && sharesLocks {
+			err = t.host.TryShareTableLock(ctx, tableID)
 		}
 		if err != nil {
 			return err

@@ -163,3 +163,18 @@ func TestSetvalAfterRestartFollowsOpenUsers(t *testing.T) {
 	migrator.MustRun("COMMIT")
 	inserter.Expect("SELECT nextval('items_id_seq')", "51")
 }
+
+func TestMigrationWaitsForOpenChangeOfItsTable(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	first, second := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
+	for _, change := range []string{"COMMENT ON TABLE items IS 'a'", "ANALYZE items", "GRANT SELECT ON items TO PUBLIC", "ALTER TABLE items ADD size int"} {
+		for _, beginning := range []string{"BEGIN ISOLATION LEVEL REPEATABLE READ", "BEGIN; CREATE TABLE events (id int)"} {
+			first.MustRun("DROP TABLE IF EXISTS items, events; CREATE TABLE items (id int)")
+			second.MustRun(beginning)
+			assert.Equal(t, "ALTER TABLE", runAfterWait(first, second, change, "ALTER TABLE items ADD note text UNIQUE"), change)
+			second.Expect("INSERT INTO items (note) VALUES ('a'); COMMIT", "INSERT 0 1\nCOMMIT")
+		}
+	}
+	first.Expect("SELECT size, note, (SELECT count(*) FROM events) FROM items", "NULL|a|0")
+}

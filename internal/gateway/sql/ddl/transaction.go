@@ -42,6 +42,8 @@ type Host interface {
 	IsReadCommitted() bool
 	// LockTable takes the table's exclusive lock, calls setFence, and moves to a later snapshot if it may.
 	LockTable(ctx context.Context, tableID uint32, setFence func() error) error
+	// TryShareTableLock takes the table's shared lock until the transaction ends, if that needs no wait.
+	TryShareTableLock(ctx context.Context, tableID uint32) error
 	// ReleaseAwaitedLocks ends the shared locks of WaitForTableLock before the statement does.
 	ReleaseAwaitedLocks()
 	// RenewSnapshot moves to a later snapshot if it may.
@@ -257,7 +259,7 @@ func (t *Transaction) PrepareCommit() error {
 		err = checkCatalogSize(t.manager.client.Mirror.GetLatestView().Catalog, change)
 	}
 	if err == nil {
-		err = t.guardPublicSchema(change)
+		err = t.guardRequirements(change)
 	}
 	if err == nil && (len(change.Tables)+len(change.Fences) > 0 || change.Settings != nil) {
 		t.host.GetWrites().SetCatalogChange(change)

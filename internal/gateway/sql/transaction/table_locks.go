@@ -4,8 +4,11 @@ import (
 	"context"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
+
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
@@ -49,6 +52,15 @@ func (t *Transaction) WaitForTableLock(ctx context.Context, tableID uint32, fenc
 	t.advisoryLocks.RemoveTransactionUse(key)
 	t.statement.hasWaitedForLock = true
 	return true, nil
+}
+
+// TryShareTableLock implements ddl.Host. Correctness does not depend on the lock, so the cluster's limit of locks is no error.
+func (t *Transaction) TryShareTableLock(ctx context.Context, tableID uint32) error {
+	_, err := t.AcquireAdvisoryLock(ctx, kv.AdvisoryRequest{Key: newTableLockKey(tableID, storepb.LockMode_LOCK_MODE_SHARE), ProcessID: t.ProcessID})
+	if sqlerror.HasCode(err, pgerrcode.OutOfMemory) {
+		return nil
+	}
+	return err
 }
 
 // HasWaitedAfterRead implements ddl.LockWaiter.
