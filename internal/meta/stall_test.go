@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -58,6 +59,27 @@ func TestHeartbeatsLeaveALeaderWhoseDiskBlocks(t *testing.T) {
 		require.NoError(t, err)
 		require.NotEqual(t, c.configs[blockedIndex].ListenAddress, status.LeaderAddress)
 		require.EqualValues(t, 7, status.Stores[0].DiskCapacityBytes)
+	}, testTimeout, 100*time.Millisecond)
+}
+
+func TestLeaderThatBlocksInAReadOfItsLogIsStalled(t *testing.T) {
+	t.Parallel()
+	var blockedDirectory atomic.Value
+	fileSystem := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && blockedDirectory.Load() == filepath.Dir(filepath.Dir(operation.Path)) {
+			<-t.Context().Done()
+		}
+		return nil
+	}))
+	c := startTestCluster(t, 3, Config{Replication: replication.Settings{FileSystem: fileSystem}})
+	store := c.newClient()
+	blockedIndex, heartbeat := c.waitForLeader(store), c.newHeartbeat(store, 1)
+	blockedDirectory.Store(c.configs[blockedIndex].DataDirectory)
+	// The emptied member needs entries that the leader has only on its disk.
+	c.restartMember((blockedIndex+1)%3, true)
+	require.Eventually(t, func() bool {
+		reply, _ := store.SendHeartbeat(c.newContext(), heartbeat)
+		return reply.GetHints().GetIsStalled()
 	}, testTimeout, 100*time.Millisecond)
 }
 

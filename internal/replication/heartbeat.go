@@ -55,7 +55,14 @@ func (b heartbeat) getSlackTicks() int64 {
 // IsStalled reports whether the loop has blocked for stallTicks. The replicas then miss all elections, so what
 // they know of leaders is out of date. A pause of the whole process does not count.
 func (h *Host) IsStalled() bool {
-	return h.tick.Load()-h.loopTick.Load() > stallTicks || h.ctx.Err() != nil
+	return h.stallTickCount.Load() > stallTicks || h.ctx.Err() != nil
+}
+
+// runStallTimer is apart from the ticker, which can itself wait for the disk: a read of a log holds that log's mutex.
+func (h *Host) runStallTimer() {
+	for range wait.Tick(h.ctx, h.tickInterval) {
+		h.stallTickCount.Add(1)
+	}
 }
 
 func (h *Host) runTicker() {

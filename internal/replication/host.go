@@ -97,10 +97,12 @@ type Host struct {
 	// instructionTick is the last tick at which a store has heard from meta.
 	instructionTick atomic.Int64
 	// loopTick is the last tick that the loop has processed.
-	loopTick     atomic.Int64
-	diskSpeed    diskSpeed
-	getDiskUsage func() diskspace.Usage
-	diskLevel    atomic.Uint32
+	loopTick atomic.Int64
+	// stallTickCount is the number of tick intervals since the loop last processed a tick.
+	stallTickCount atomic.Int64
+	diskSpeed      diskSpeed
+	getDiskUsage   func() diskspace.Usage
+	diskLevel      atomic.Uint32
 	// reserveTickCount is the number of ticks since the disk last had its whole reserve.
 	reserveTickCount atomic.Int64
 	// wasExhausted is set from diskExhausted until the whole reserve is free.
@@ -176,6 +178,7 @@ func (h *Host) start() {
 	h.network.serve(h)
 	h.goroutines.Go(h.runLoop)
 	h.goroutines.Go(h.runTicker)
+	h.goroutines.Go(h.runStallTimer)
 	h.goroutines.Go(h.runPinger)
 }
 

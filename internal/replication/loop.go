@@ -106,6 +106,7 @@ func (h *Host) dispatchWork(current work) {
 		}
 	}
 	if tick := h.tick.Load(); h.loopTick.Swap(tick) != tick {
+		h.stallTickCount.Store(0)
 		for _, replica := range h.getReplicas() {
 			replica.member.handleTick()
 		}
