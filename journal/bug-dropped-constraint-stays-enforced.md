@@ -6,4 +6,4 @@
 - **Fix:** A named UNIQUE gives its name to the unnamed key that it repeats. A column stores the declared name of its NOT NULL, which can be dropped and renamed, and is dumped.
 - **Test:** `constraint_names.sql` in `sql/ddl`.
 - **Cost:** `not_null_name` in descriptors, from cluster version 3.
-- **Remains:** Two named keys with the same columns both exist, since dumps of earlier releases declare them so. NOT NULL has no generated name, as in PostgreSQL 17. Deriving one was rejected: a repeated `DROP CONSTRAINT IF EXISTS t_c_not_null`, meant for a temporary CHECK, would drop the NOT NULL.
+- **Later:** [Generated names, and two named keys with the same columns](bug-constraint-names-differ-from-postgres.md).

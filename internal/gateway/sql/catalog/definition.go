@@ -76,7 +76,7 @@ func (t *Table) formatColumn(c *Column) string {
 		definition += " COLLATE " + QuoteName(c.Collation)
 	}
 	// PostgreSQL refuses a name that another constraint of the table has.
-	if c.NotNullName != "" && t.FindNotNullColumn(c.NotNullName) == c && !t.HasConstraintName(c.NotNullName) {
+	if c.NotNullName != "" && c.NotNullName != t.Name+"_"+c.Name+"_not_null" && t.FindNotNullColumn(c.NotNullName) == c && !t.HasConstraintName(c.NotNullName) {
 		definition += " CONSTRAINT " + QuoteName(c.NotNullName)
 	}
 	if c.NotNull {

@@ -52,7 +52,7 @@ type Column struct {
 	// TypeID is the object that defines Type, or 0 for a built-in type.
 	TypeID  uint32 `json:"type_id,omitempty"`
 	NotNull bool   `json:"not_null,omitempty"`
-	// NotNullName is the name that the NOT NULL constraint was declared with, or empty.
+	// NotNullName is the declared or generated name of the NOT NULL constraint. It is empty for one from below cluster version 3.
 	NotNullName string `json:"not_null_name,omitempty"`
 	// Collation is "C" or "POSIX", under which only ASCII characters are letters, or empty for the default.
 	Collation string `json:"collation,omitempty"`

@@ -55,6 +55,13 @@ func (s *statement) runAlterPasses(original *catalog.Table, commands []*pg.Node)
 				s.scheduleConstraints(&schedule, tableConstraint{constraint, listNames(constraint.Keys)})
 				return nil
 			})
+		case pg.AlterTableType_AT_DropConstraint:
+			schedule.add(getAlterPass(original, command), func(table *catalog.Table) error {
+				if column := findUnnamedNotNull(original, command.Name); column != nil && !command.MissingOk {
+					return s.changeNotNull(table, column.Name, false)
+				}
+				return s.runAlterCommand(table, command)
+			})
 		case pg.AlterTableType_AT_SetIdentity:
 			schedule.add(passOther, s.lockIdentityTable)
 			fallthrough
@@ -76,6 +83,7 @@ func (s *statement) runAlterPasses(original *catalog.Table, commands []*pg.Node)
 			}
 		}
 	}
+	s.applyNotNullNames(original, original.ID)
 	return nil
 }
 

@@ -70,22 +70,28 @@ func (s *statement) changeColumnTypes(original, table *catalog.Table, changes []
 		keepsRows = keepsRows && change.keepsValues && keepsIndexEntries(table, next, change.position)
 		needsValidation = needsValidation || mayChangeChecks(table, next, change.position)
 	}
+	previousReferences := s.schema.ListReferences(table.GetKey())
 	s.replaceTable(table, next, false)
 	for _, change := range changes {
 		if err := s.checkTypeDependents(next, change); err != nil {
 			return err
 		}
 	}
+	var err error
 	switch {
 	case keepsRows && !needsValidation:
-		return nil
 	case slices.ContainsFunc(next.Checks, catalog.Check.IsPending):
 		// It may have been checked against the old rows only.
 		return newConcurrentChangeError(table)
 	case keepsRows:
-		return s.validateRows(next)
+		err = s.validateRows(next)
+	default:
+		err = s.convertRows(original, table, next, changes)
 	}
-	return s.convertRows(original, table, next, changes)
+	if err != nil {
+		return err
+	}
+	return s.revalidateForeignKeys(previousReferences)
 }
 
 // applyTypeChange changes a column of next, a clone of table.

@@ -61,7 +61,7 @@ func (s *statement) createTable(node *pg.CreateStmt) (err error) {
 	if err != nil {
 		return err
 	}
-	constraints = mergeNamedKeys(constraints)
+	constraints = mergeNamedKeys(constraints, s.isSettingOn(catalog.DumpModeSetting))
 	if err := s.addPrimaryKey(table, constraints, node.Options); err != nil {
 		return err
 	}
@@ -85,7 +85,8 @@ func (s *statement) createTable(node *pg.CreateStmt) (err error) {
 			return err
 		}
 	}
-	return checkKeysAreConvertible(s.schema.ListReferences(table.GetKey()))
+	s.applyNotNullNames(nil, table.ID)
+	return nil
 }
 
 // addElements adds the columns among elements to table, and returns the constraints.
@@ -128,9 +129,9 @@ func checkConstraintClauses(constraint *pg.Constraint) error {
 	return nil
 }
 
-// mergeNamedKeys replaces each named UNIQUE constraint that repeats an unnamed key by giving that its name. Two named ones
-// both remain, since dumps of earlier releases declare them so.
-func mergeNamedKeys(constraints []tableConstraint) []tableConstraint {
+// mergeNamedKeys removes each named UNIQUE constraint that repeats a key, and gives its name to that key if it has none. With
+// keepsNames, two named ones both remain, since dumps of earlier releases declare them so.
+func mergeNamedKeys(constraints []tableConstraint, keepsNames bool) []tableConstraint {
 	for i := 0; i < len(constraints); i++ {
 		named := constraints[i]
 		if named.Contype != pg.ConstrType_CONSTR_UNIQUE || named.Conname == "" || len(named.Options) > 0 {
@@ -138,7 +139,7 @@ func mergeNamedKeys(constraints []tableConstraint) []tableConstraint {
 		}
 		repeats := func(kind pg.ConstrType) func(tableConstraint) bool {
 			return func(other tableConstraint) bool {
-				return other.Contype == kind && other.Conname == "" && slices.Equal(other.keyNames, named.keyNames) &&
+				return other.Contype == kind && (other.Conname == "" || !keepsNames) && slices.Equal(other.keyNames, named.keyNames) &&
 					slices.Equal(listNames(other.Including), listNames(named.Including))
 			}
 		}
@@ -148,7 +149,7 @@ func mergeNamedKeys(constraints []tableConstraint) []tableConstraint {
 		}
 		if index >= 0 {
 			constraints[index].Constraint = proto.CloneOf(constraints[index].Constraint)
-			constraints[index].Conname = named.Conname
+			constraints[index].Conname = cmp.Or(constraints[index].Conname, named.Conname)
 			constraints = slices.Delete(constraints, i, i+1)
 			i--
 		}

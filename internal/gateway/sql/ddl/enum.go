@@ -12,6 +12,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
 // maxEnumLabelCount bounds an enum, whose definition is repeated for each column of that type.
@@ -111,6 +112,21 @@ func (s *statement) checkEnumCasts(table *catalog.Table, node *pg.Node) (err err
 	for _, id := range table.ListCastEnumIDs(node) {
 		err = cmp.Or(err, s.schema.CheckSchemaUsage(s.host.GetPrincipal(), s.schema.GetObject(id)))
 	}
+	// A restore recognizes such a constraint of an earlier release by the 42704 of its binding.
+	if s.isSettingOn(catalog.DumpModeSetting) {
+		return err
+	}
+	syntaxtree.Walk(node, func(node *pg.Node) bool {
+		name := node.GetTypeCast().GetTypeName()
+		if name == nil || len(table.ListCastEnumIDs(&pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{TypeName: name}}})) > 0 {
+			return true
+		}
+		// Binding the expression reports any other problem of the type.
+		if named, _ := planner.BindType(s.schema, name); named.GetEnum() != nil && err == nil {
+			err = sqlerror.NewUnsupported("a constraint or an index that names the enum " + named.Element().String() + ", which no column of its table has,")
+		}
+		return true
+	})
 	return err
 }
 

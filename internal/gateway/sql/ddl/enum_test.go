@@ -60,6 +60,15 @@ func TestEnumsAcrossGateways(t *testing.T) {
 	})
 }
 
+func TestEnumOfNoColumnIsUnsupportedInDefinitions(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	client.MustRun("CREATE TYPE mood AS ENUM ('a', 'b'); CREATE TABLE names (name text)")
+	client.Expect("CREATE TABLE moods (name text CHECK (name::mood <> 'a'))", "ERROR 0A000")
+	client.Expect("CREATE INDEX ON names (name) WHERE 'a'::mood < 'b'", "ERROR 0A000")
+	client.Expect("ALTER TABLE names ADD CHECK (name::absent <> 'a')", "ERROR 42704")
+}
+
 func TestCastsKeepTheirEnum(t *testing.T) {
 	t.Parallel()
 	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])

@@ -1,26 +1,58 @@
 package ddl
 
 import (
+	"slices"
+
 	"github.com/jackc/pgerrcode"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/foreignkey"
 )
 
 // numberRanks orders the families of numbers by their implicit casts. The integers have rank 0.
 var numberRanks = map[types.Kind]int{types.KindNumeric: 1, types.KindFloat4: 2, types.KindFloat8: 2}
 
-// checkKeysAreConvertible refuses, like PostgreSQL, a child whose type has no implicit cast to its parent's. ALTER TABLE
-// does not call it, because that is how a dump restores such a key of an existing table.
-func checkKeysAreConvertible(references []*catalog.Reference) error {
-	for _, reference := range references {
-		for i, position := range reference.Columns {
-			child, parent := &reference.Child.Columns[position], &reference.Parent.Columns[reference.ParentColumns[i]]
-			if numberRanks[child.Type.Kind] > numberRanks[parent.Type.Kind] {
-				return sqlerror.Newf(pgerrcode.DatatypeMismatch, `foreign key constraint "%s" cannot convert "%s" of type %s to the type %s of "%s"`,
-					reference.Name, child.Name, child.Type, parent.Type, parent.Name)
-			}
+// checkKeyIsConvertible refuses, like PostgreSQL, a child whose type has no implicit cast to its parent's. Earlier releases
+// accepted such keys, so the load of a dump does too.
+func (s *statement) checkKeyIsConvertible(childTable, parentTable *catalog.Table, key *catalog.ForeignKey) error {
+	for i, position := range key.Columns {
+		child, parent := &childTable.Columns[position], &parentTable.Columns[key.ParentColumns[i]]
+		if numberRanks[child.Type.Kind] > numberRanks[parent.Type.Kind] && !s.isSettingOn(catalog.DumpModeSetting) {
+			return sqlerror.Newf(pgerrcode.DatatypeMismatch, `foreign key constraint "%s" cannot convert "%s" of type %s to the type %s of "%s"`,
+				key.Name, child.Name, child.Type, parent.Type, parent.Name).
+				WithHint("To load an earlier dump that has this key, use 'ordex restore', or first set " + catalog.DumpModeSetting + " to on.")
+		}
+	}
+	return nil
+}
+
+// listRoundedColumns returns the child's columns that are rounded to real before they are compared with the parent's.
+func listRoundedColumns(reference *catalog.Reference) (positions []int) {
+	for i, position := range reference.Columns {
+		if foreignkey.IsRoundedToReal(reference, i) {
+			positions = append(positions, position)
+		}
+	}
+	return positions
+}
+
+// revalidateForeignKeys follows a change of types that keeps all values. It checks the rows of each valid key among previous,
+// which predates the change, whose columns now compare differently.
+func (s *statement) revalidateForeignKeys(previous []*catalog.Reference) error {
+	for _, earlier := range previous {
+		child, _ := s.schema.GetTable(earlier.Child.GetKey())
+		parent, _ := s.schema.GetTable(earlier.ParentName)
+		current := &catalog.Reference{ForeignKey: earlier.ForeignKey, Child: child, Parent: parent}
+		if earlier.IsNotValid || slices.Equal(listRoundedColumns(earlier), listRoundedColumns(current)) {
+			continue
+		}
+		s.replaceTable(child, child.Clone(), false)
+		parent, _ = s.schema.GetTable(earlier.ParentName)
+		s.replaceParent(parent)
+		if err := s.validateForeignKey(child.GetKey(), earlier.Name, false); err != nil {
+			return err
 		}
 	}
 	return nil

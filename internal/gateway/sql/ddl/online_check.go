@@ -51,8 +51,10 @@ func (s *statement) setNotNullOnline(table *catalog.Table, position int) error {
 			return s.addCheck(current, &pg.Constraint{RawExpr: condition})
 		},
 		publish: func(current *catalog.Table, check *catalog.Check) {
+			previous := current.Clone()
 			current.Columns[position].NotNull = true
 			removeCheck(current, check)
+			s.nameNotNulls(previous, current)
 		},
 	})
 }

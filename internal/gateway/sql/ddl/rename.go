@@ -158,6 +158,9 @@ func (s *statement) renameIndex(table *catalog.Table, oldName, newName string) e
 
 func (s *statement) renameConstraint(table *catalog.Table, oldName, newName string) error {
 	next := table.Clone()
+	if column := findUnnamedNotNull(next, oldName); column != nil && s.storesNotNullNames() {
+		column.NotNullName = oldName
+	}
 	switch index, check, key := next.FindIndex(oldName), next.FindCheck(oldName), next.FindForeignKey(oldName); {
 	case index != nil && index.IsConstraint:
 		return s.renameIndex(table, oldName, newName)
@@ -177,6 +180,7 @@ func (s *statement) renameConstraint(table *catalog.Table, oldName, newName stri
 		check.Name = newName
 		sortChecks(next)
 	}
+	s.nameNotNulls(table, next)
 	s.replaceTable(table, next, false)
 	return nil
 }

@@ -43,6 +43,12 @@ func (s *statement) alterSequence(node *pg.AlterSeqStmt) error {
 	if err != nil {
 		return s.skipIfUndefined(err, node.MissingOk)
 	}
+	if current := entry.(*catalog.Object); s.changesSerialType(current, node.Options) {
+		if err := s.detachSequence(current, pgerrcode.FeatureNotSupported); err != nil {
+			return err
+		}
+		return s.alterSequence(node)
+	}
 	if hasValueOption(node.Options) {
 		if mayHaveChanged, err := s.stopAlteredSequence(entry.(*catalog.Object)); err != nil {
 			return err
@@ -59,6 +65,17 @@ func (s *statement) alterSequence(node *pg.AlterSeqStmt) error {
 	}
 	s.replaceEntry(entry, next)
 	return s.applyOwnedBy(next.ID, node.Options)
+}
+
+// changesSerialType reports whether options give the sequence of a serial column another type than the column's, which only a
+// sequence outside its table can have.
+func (s *statement) changesSerialType(current *catalog.Object, options []*pg.Node) bool {
+	changed := *current.Sequence
+	if !current.IsInTable || applySequenceOptions(&changed, options) != nil || changed.SizeBytes == current.Sequence.SizeBytes {
+		return false
+	}
+	table, position := s.schema.FindOwningColumn(current)
+	return table.Columns[position].SequenceObject.IsSerial
 }
 
 func hasValueOption(options []*pg.Node) bool {

@@ -129,10 +129,13 @@ func TestSetvalWaitsUntilReservedValuesExpire(t *testing.T) {
 func TestSequenceStaysWithinTypeOfItsColumn(t *testing.T) {
 	t.Parallel()
 	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
-	client.MustRun("CREATE TABLE items (id serial); ALTER SEQUENCE items_id_seq AS bigint MAXVALUE 9000000000; SELECT setval('items_id_seq', 2147483647)")
-	client.Expect("INSERT INTO items DEFAULT VALUES", "ERROR 2200H")
-	client.MustRun("ALTER TABLE items ALTER id TYPE bigint")
-	client.Expect("SELECT nextval('items_id_seq') > 2147483647", "t")
+	for columnType, expected := range map[string]string{"serial": "ERROR 22003", "int GENERATED ALWAYS AS IDENTITY": "ERROR 2200H"} {
+		client.MustRun("CREATE TABLE items (id " + columnType + "); ALTER SEQUENCE items_id_seq AS bigint MAXVALUE 9000000000; SELECT setval('items_id_seq', 2147483647)")
+		client.Expect("INSERT INTO items DEFAULT VALUES", expected)
+		client.MustRun("ALTER TABLE items ALTER id TYPE bigint")
+		client.Expect("SELECT nextval('items_id_seq') > 2147483647", "t")
+		client.MustRun("DROP TABLE items")
+	}
 }
 
 func TestImportAdvancesDescendingAndSharedSequences(t *testing.T) {

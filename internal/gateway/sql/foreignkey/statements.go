@@ -77,13 +77,19 @@ func formatEach(table *catalog.Table, positions []int, format, separator string)
 	return strings.Join(parts, separator)
 }
 
-// formatMatch compares the keys with the columns of table at positions. As in PostgreSQL, a child that refers to a real is
-// rounded to one, unless it is a float itself.
+// IsRoundedToReal reports whether the child's value in the key column at index is rounded for a comparison. As in PostgreSQL,
+// a child that refers to a real is, unless it is a float itself.
+func IsRoundedToReal(reference *catalog.Reference, index int) bool {
+	child := reference.Child.Columns[reference.Columns[index]].Type
+	return reference.Parent.Columns[reference.ParentColumns[index]].Type == types.Float4 && child != types.Float4 && child != types.Float8
+}
+
+// formatMatch compares the keys with the columns of table at positions.
 func (b *batch) formatMatch(alias string, table *catalog.Table, positions []int, operator string) string {
 	parts := make([]string, len(positions))
 	for i, position := range positions {
 		cast := ""
-		if child := b.Child.Columns[b.Columns[i]].Type; b.Parent.Columns[b.ParentColumns[i]].Type == types.Float4 && child != types.Float4 && child != types.Float8 {
+		if IsRoundedToReal(b.Reference, i) {
 			cast = "::pg_catalog.float4"
 		}
 		parts[i] = fmt.Sprintf("%s.%s%s %s k.key%d%s", alias, quoteName(table.Columns[position].Name), cast, operator, i, cast)

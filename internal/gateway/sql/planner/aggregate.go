@@ -95,6 +95,8 @@ func (b *binder) bindOrderedSetAggregate(s *scope, node *pg.FuncCall, name strin
 
 // bindAggregateOrder applies ORDER BY, and the order that DISTINCT implies, where it shows in the result.
 func (b *binder) bindAggregateOrder(s *scope, node *pg.FuncCall, call *plan.AggregateCall) error {
+	// The collation of a key is not that of the result.
+	defer func(previous collation) { b.operandCollation = previous }(b.operandCollation)
 	var keys []expr.OrderKey
 	for _, element := range node.AggOrder {
 		item := element.GetSortBy()

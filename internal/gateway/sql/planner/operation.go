@@ -16,6 +16,10 @@ import (
 // bindFields binds the fields of a row constructor, or any other expression as a single field.
 func (b *binder) bindFields(s *scope, node *pg.Node) ([]expr.Expr, error) {
 	if row := node.GetRowExpr(); row != nil && len(row.Args) > 0 {
+		if len(row.Args) > 1 {
+			// Each field has a collation of its own, which checkFields compares with that of its counterpart.
+			defer func(previous collation) { b.operandCollation = previous }(b.operandCollation)
+		}
 		return b.bindExpressions(s, row.Args)
 	}
 	return b.bindExpressions(s, []*pg.Node{node})
@@ -60,7 +64,7 @@ func (b *binder) bindOperation(s *scope, node *pg.A_Expr) (expr.Expr, error) {
 		return nil, err
 	}
 	if node.Kind == pg.A_Expr_Kind_AEXPR_DISTINCT || node.Kind == pg.A_Expr_Kind_AEXPR_NOT_DISTINCT {
-		return newDistinctTest(left, right, node.Kind == pg.A_Expr_Kind_AEXPR_NOT_DISTINCT)
+		return b.newDistinctTest(left, right, node.Kind == pg.A_Expr_Kind_AEXPR_NOT_DISTINCT)
 	}
 	if call, err := b.newCollatedCall(name, left[0], right[0]); len(left)+len(right) == 2 && (call != nil || err != nil) {
 		return call, err
@@ -135,8 +139,17 @@ func checkFieldCounts(left, right []expr.Expr) error {
 }
 
 // newOperation applies an operator to two values, or a comparison to two rows.
+// checkFields checks the operands of a comparison, which may be rows.
+func (b *binder) checkFields(left, right []expr.Expr) error {
+	err := checkFieldCounts(left, right)
+	for i := 0; err == nil && len(left) > 1 && i < len(left); i++ {
+		err = b.getCollation(left[i], right[i]).checkConflict()
+	}
+	return err
+}
+
 func (b *binder) newOperation(name string, left, right []expr.Expr) (expr.Expr, error) {
-	if err := checkFieldCounts(left, right); err != nil {
+	if err := b.checkFields(left, right); err != nil {
 		return nil, err
 	}
 	if len(left) == 1 {
@@ -149,8 +162,8 @@ func (b *binder) newOperation(name string, left, right []expr.Expr) (expr.Expr, 
 	return expr.NewRowComparison(operator, left, right)
 }
 
-func newDistinctTest(left, right []expr.Expr, isNegated bool) (expr.Expr, error) {
-	if err := checkFieldCounts(left, right); err != nil {
+func (b *binder) newDistinctTest(left, right []expr.Expr, isNegated bool) (expr.Expr, error) {
+	if err := b.checkFields(left, right); err != nil {
 		return nil, err
 	}
 	return combineTerms(len(left), isNegated, func(i int) (expr.Expr, error) { return expr.NewDistinctTest(left[i], right[i], isNegated) })

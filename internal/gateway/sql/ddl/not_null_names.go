@@ -1,0 +1,79 @@
+package ddl
+
+import (
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/base/version"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+const notNullSuffix = "not_null"
+
+func (s *statement) storesNotNullNames() bool {
+	return s.manager.client.Node.GetClusterVersion() >= version.Integrity
+}
+
+// applyNotNullNames follows the changes of a statement to the table with tableID. previous is nil for a new table.
+func (s *statement) applyNotNullNames(previous *catalog.Table, tableID uint32) {
+	if table, isTable := s.schema.GetEntry(tableID).(*catalog.Table); isTable && s.HasChanged(table) {
+		if next := table.Clone(); s.nameNotNulls(previous, next) {
+			s.replaceTable(table, next, true)
+		}
+	}
+}
+
+// nameNotNulls generates, like PostgreSQL, the names of the NOT NULL constraints that next has gained since previous, which may be nil.
+// It also replaces a name that another constraint has taken, so that dropping that one twice does not drop the NOT NULL.
+func (s *statement) nameNotNulls(previous, next *catalog.Table) (hasChanged bool) {
+	var takenNames map[string]bool
+	for position := range next.Columns {
+		column := &next.Columns[position]
+		wasNotNull := previous != nil && position < len(previous.Columns) && previous.Columns[position].NotNull
+		isNew := column.NotNullName == "" && !wasNotNull
+		isShadowed := column.NotNullName != "" && (next.HasConstraintName(column.NotNullName) ||
+			wasNotNull && previous.Columns[position].NotNullName == column.NotNullName && previous.HasConstraintName(column.NotNullName))
+		if !column.NotNull || column.Hidden || !isNew && !isShadowed || !s.storesNotNullNames() {
+			continue
+		}
+		if takenNames == nil {
+			takenNames = s.collectConstraintNames(next)
+		}
+		column.NotNullName = chooseName([]string{next.Name, column.Name}, notNullSuffix, func(name string) bool { return takenNames[name] || next.HasConstraintName(name) })
+		takenNames[column.NotNullName] = true
+	}
+	return takenNames != nil
+}
+
+// collectConstraintNames returns the names of the NOT NULL and CHECK constraints in the schema of table.
+func (s *statement) collectConstraintNames(table *catalog.Table) map[string]bool {
+	names := map[string]bool{}
+	for _, other := range s.schema.ListTables() {
+		if other.ID == table.ID {
+			other = table
+		} else if other.Schema != table.Schema {
+			continue
+		}
+		for position := range other.Columns {
+			if column := &other.Columns[position]; !column.Hidden {
+				names[column.NotNullName] = true
+			}
+		}
+		for _, check := range other.Checks {
+			names[check.Name] = true
+		}
+	}
+	return names
+}
+
+// findUnnamedNotNull returns the column whose NOT NULL, from below cluster version 3, would have the generated name, or nil.
+// IF EXISTS must not use it: the name may be that of a CHECK which preceded the NOT NULL, and is already dropped.
+func findUnnamedNotNull(table *catalog.Table, name string) *catalog.Column {
+	position := slices.IndexFunc(table.Columns, func(column catalog.Column) bool {
+		return column.NotNull && !column.Hidden && column.NotNullName == "" &&
+			chooseName([]string{table.Name, column.Name}, notNullSuffix, func(string) bool { return false }) == name
+	})
+	if position < 0 || table.HasConstraintName(name) || table.FindNotNullColumn(name) != nil {
+		return nil
+	}
+	return &table.Columns[position]
+}

@@ -1,0 +1,23 @@
+-- The sequence of a serial column can have a type of its own.
+CREATE TABLE vouchers (id serial PRIMARY KEY, note text); INSERT INTO vouchers (note) VALUES ('a')
+ALTER SEQUENCE vouchers_id_seq AS bigint
+SELECT data_type FROM information_schema.sequences WHERE sequence_name = 'vouchers_id_seq'
+INSERT INTO vouchers (note) VALUES ('b')
+SELECT setval(pg_get_serial_sequence('vouchers', 'id'), 3000000000)
+INSERT INTO vouchers (note) VALUES ('c')
+ALTER TABLE vouchers ALTER id TYPE bigint
+INSERT INTO vouchers (note) VALUES ('d')
+SELECT note, id > 3000000000 FROM vouchers ORDER BY id
+BEGIN; CREATE TABLE stamps (id serial); ALTER SEQUENCE stamps_id_seq AS smallint; COMMIT
+SELECT setval('stamps_id_seq', 40000)
+-- A child needs an implicit cast to the type of its parent.
+ALTER TABLE stamps ADD amount numeric
+ALTER TABLE stamps ADD FOREIGN KEY (amount) REFERENCES vouchers
+ALTER TABLE stamps ADD weight real REFERENCES vouchers
+DROP TABLE vouchers, stamps
+SELECT to_regclass('vouchers_id_seq')
+-- Collations conflict only within one field of a row, and not with the order of an aggregate.
+SELECT ('a' COLLATE "C", 'b' COLLATE "default") = ('a', 'b'), ('a' COLLATE "C", 'b') IN (('a', 'b' COLLATE "POSIX")), ('a' COLLATE "C", 'b' COLLATE "POSIX") IS NULL
+SELECT ('a' COLLATE "C", 1) = ('a' COLLATE "POSIX", 1)
+SELECT ('a' COLLATE "C", 1) IS DISTINCT FROM ('a' COLLATE "POSIX", 1)
+SELECT string_agg(v COLLATE "C", '' ORDER BY v COLLATE "POSIX") FROM (VALUES ('b'), ('a')) t (v)
