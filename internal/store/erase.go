@@ -19,6 +19,12 @@ const erasePollInterval = 100 * time.Millisecond
 // handleErase removes the rows that were deleted or replaced at or before a timestamp from all of the store's files.
 func (s *server) handleErase(ctx context.Context, request *storepb.EraseRequest) (*storepb.EraseReply, error) {
 	reply := &storepb.EraseReply{HasIndexIds: true}
+	// This precedes all waits, since other replicas wait for the groups that this store leads.
+	for _, reference := range request.Groups {
+		for old := s.erasedTimestamp.Load(); len(request.DroppedFields) > 0 && old < reference.Timestamp; old = s.erasedTimestamp.Load() {
+			s.erasedTimestamp.CompareAndSwap(old, reference.Timestamp)
+		}
+	}
 	for _, reference := range request.Groups {
 		err := s.waitApplied(ctx, reference.GroupId, replication.Position{Term: reference.RequiredTerm, Index: reference.RequiredIndex})
 		if err == nil {

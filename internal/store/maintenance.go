@@ -81,7 +81,8 @@ func (s *server) resolveDecided(ctx context.Context, groupID uint32, records []*
 }
 
 func (s *server) logWatermark(group *mvcc.Group, watermark *storepb.CollectGarbageRequest) {
-	if replica := s.host.GetReplica(group.ID()); replica != nil && group.NeedsWatermark(watermark) {
+	isAwaited := group.GetGCWatermark() < min(watermark.GcWatermark, s.erasedTimestamp.Load())
+	if replica := s.host.GetReplica(group.ID()); replica != nil && (isAwaited || group.NeedsWatermark(watermark)) {
 		replica.ProposeLazily(mvcc.EncodeCommand(mvcc.CommandCollectGarbage, watermark))
 	}
 }

@@ -60,6 +60,8 @@ type server struct {
 	isMemoryScarce, isPageCacheMinimal atomic.Bool
 	// spaceTimedOutAt is when a write last waited for disk space in vain.
 	spaceTimedOutAt atomic.Pointer[time.Time]
+	// erasedTimestamp is the highest timestamp at which dropped columns were to be erased. Even idle groups log it as their watermark.
+	erasedTimestamp atomic.Uint64
 	// tasks counts the goroutines that use db and that neither node nor host waits for.
 	tasks sync.WaitGroup
 }

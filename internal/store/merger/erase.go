@@ -35,7 +35,9 @@ func Erase(ctx context.Context, engine *mvcc.Engine, group *mvcc.Group, settings
 	}
 	for {
 		_, transactions := group.ListTransactions()
-		if !slices.ContainsFunc(transactions, func(owner *intents.Transaction) bool { return owner.Record.Snapshot < timestamp }) {
+		// A snapshot from before a column was dropped must be refused before the column's values are gone (I19).
+		canReadDropped := len(request.GetDroppedFields()) > 0 && group.GetGCWatermark() < timestamp
+		if !canReadDropped && !slices.ContainsFunc(transactions, func(owner *intents.Transaction) bool { return owner.Record.Snapshot < timestamp }) {
 			break
 		}
 		if err := wait.Sleep(ctx, minPlanInterval); err != nil {

@@ -20,6 +20,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
 	"ordex.invalid/ordex.git/internal/tools/admin"
 	"ordex.invalid/ordex.git/internal/tools/cluster"
 )
@@ -140,4 +141,17 @@ func TestEraseKeepsTheFieldsOfAnIndexThatAnOpenTransactionCreated(t *testing.T) 
 	require.Equal(t, []string{"users"}, tableNames)
 	require.Len(t, fields, 1)
 	f.execute("COMMIT")
+}
+
+func TestExpiredSnapshotDoesNotReadAnErasedColumn(t *testing.T) {
+	f := newFixtureWith(t, cluster.Options{MetaCount: 1, StoreCount: 3, Flags: map[cluster.Role][]string{
+		cluster.RoleMeta: {"--gc-delay=100ms", "--max-snapshot-age=5s"},
+	}})
+	// The groups are idle from then on, so they have no other reason to log a GC watermark.
+	require.NoError(t, f.Erase(t.Context(), nil))
+	reader := sqltest.Connect(t, f.cluster.DSNs[0])
+	reader.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+	f.execute("ALTER TABLE items DROP COLUMN note")
+	require.NoError(t, f.Erase(t.Context(), nil))
+	reader.Expect("SELECT count(note) FROM items", "ERROR 72000")
 }

@@ -19,6 +19,7 @@ func TestLockWaits(t *testing.T) {
 		"a statement keeps the rows that it has waited for": testPartialLocks,
 		"a duplicate key is checked again after a wait":     testDuplicateAfterWait,
 		"DO NOTHING ends although rows keep being deleted":  testDoNothingEnds,
+		"a retry forgets the parents of its first attempt":  testRetryForgetsParents,
 	})
 }
 
@@ -123,4 +124,28 @@ func testDoNothingEnds(c clientPair) {
 	// These locks keep further deletions from restarting the statement.
 	next.Expect("SELECT id FROM items FOR UPDATE SKIP LOCKED", "")
 	c.first.MustRun("ROLLBACK")
+}
+
+// The migration makes the insert retry its transaction. The rival then stops the second attempt, and makes it restart.
+func testRetryForgetsParents(c clientPair) {
+	migration, rival := c.second, c.connect()
+	c.first.MustRun(`CREATE TABLE regions (id int PRIMARY KEY); CREATE SEQUENCE attempts;
+		CREATE TABLE customers (id int PRIMARY KEY, region_id int REFERENCES regions);
+		CREATE TABLE orders (id int PRIMARY KEY, customer_id int REFERENCES customers);
+		INSERT INTO regions VALUES (1)`)
+	migration.MustRun("BEGIN; ALTER TABLE regions RENAME id TO region_id")
+	rival.MustRun("SELECT pg_advisory_lock(2)")
+	c.first.MustRun("BEGIN")
+	var running sync.WaitGroup
+	running.Go(func() {
+		c.first.Expect("INSERT INTO customers SELECT 7, 1 FROM (SELECT pg_advisory_xact_lock(nextval('attempts'))) l ON CONFLICT DO NOTHING", "INSERT 0 0")
+	})
+	c.waitUntilBlocked(c.first, migration)
+	migration.MustRun("COMMIT")
+	c.waitUntilBlocked(c.first, rival)
+	rival.MustRun("INSERT INTO customers VALUES (7, NULL)")
+	rival.MustRun("SELECT pg_advisory_unlock(2)")
+	running.Wait()
+	rival.MustRun("DELETE FROM customers")
+	c.first.Expect("INSERT INTO orders VALUES (1, 7)", "ERROR 23503")
 }

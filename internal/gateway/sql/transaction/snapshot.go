@@ -117,6 +117,8 @@ func (t *Transaction) ReleaseSnapshot() {
 	t.usedSequenceIDs.truncate(0)
 	t.writtenTableIDs.truncate(0)
 	t.foreignKeys.DiscardChecks()
+	// The statements of foreign keys have saved a state with the discarded writes, which a retry must not restore.
+	t.saveStatementStart()
 }
 
 // BeginTentative pins the gateway's latest timestamp while the snapshot call is in flight. EndTentative

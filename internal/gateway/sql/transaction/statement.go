@@ -32,13 +32,17 @@ type statementStart struct {
 
 // BeginStatement precedes the first attempt of a statement.
 func (t *Transaction) BeginStatement() {
-	t.statement = statementStart{
-		isFirst: !t.isSnapshotUsed, writtenBytes: t.writtenBytes, writtenRowCount: t.writtenRowCount,
-		copiedTables: t.copiedTables, foreignKeys: t.foreignKeys, lockedTableIDs: t.statement.lockedTableIDs[:0],
-		usedTableCount:      len(t.writtenTables),
-		writtenTableIDCount: len(t.writtenTableIDs.list()), usedTableIDs: t.statement.usedTableIDs[:0],
-	}
+	t.statement = statementStart{lockedTableIDs: t.statement.lockedTableIDs[:0], usedTableIDs: t.statement.usedTableIDs[:0]}
+	t.saveStatementStart()
 	t.keyChanges = nil
+}
+
+// saveStatementStart records the state that a restart of the statement returns to.
+func (t *Transaction) saveStatementStart() {
+	s := &t.statement
+	s.isFirst, s.writtenBytes, s.writtenRowCount = !t.isSnapshotUsed, t.writtenBytes, t.writtenRowCount
+	s.copiedTables, s.foreignKeys = t.copiedTables, t.foreignKeys
+	s.usedTableCount, s.writtenTableIDCount = len(t.writtenTables), len(t.writtenTableIDs.list())
 }
 
 // EndStatement follows a statement, whatever its outcome. Its query is closed, or has detached its reader.
