@@ -6,4 +6,4 @@
 - **Fix:** The result type of the cast has the bound. A vector can also be sliced.
 - **Test:** `reflection.sql` in `sql/pgcatalog`.
 - **Cost:** None.
-- **Remains:** The value prints without `[0:1]=`, and starts at 1 once it is stored, or combined with an ordinary array.
+- **Remains:** See `bug-vector-cast-loses-lower-bound.md`.

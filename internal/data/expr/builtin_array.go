@@ -3,6 +3,7 @@ package expr
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"ordex.invalid/ordex.git/internal/data/types"
 )
@@ -55,9 +56,14 @@ func newArrayCall(name string, operands []Expr) (Expr, error) {
 		overloads.addArraySearches(elementType, operands[0].Type().GetFirstSubscript())
 		overloads.addArraySetOperators(elementType)
 	}
+	startsAtZero := operands[strings.IndexByte(parameters, 'a')].Type().GetFirstSubscript() == 0
 	overload, operands, err := resolveFunction(name, overloads[name], operands)
 	if err != nil {
 		return nil, err
+	}
+	// As in PostgreSQL, a modified array keeps its lower bound.
+	if startsAtZero && overload.result.IsArray && name != "array_positions" {
+		return SetStartsAtZero(overload.newCall(operands...), true), nil
 	}
 	return overload.newCall(operands...), nil
 }

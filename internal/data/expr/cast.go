@@ -50,8 +50,7 @@ func NewCast(operand Expr, target types.Type, castContext CastContext) (Expr, er
 		if err != nil {
 			return nil, err
 		}
-		target.StartsAtZero = true
-		return cast{}.newCall(converted, target), nil
+		return SetStartsAtZero(converted, true), nil
 	}
 	if source == types.Unknown && target.Base() == types.Interval && target != types.Interval {
 		// The modifier gives the unit of a bare number, as in interval '1' day, so the parser needs it.
@@ -69,7 +68,7 @@ func NewCast(operand Expr, target types.Type, castContext CastContext) (Expr, er
 		return NewCast(typed, target, castContext)
 	}
 	found := findCast(source.Base(), target.Base())
-	if source.IsVector && target.IsText() {
+	if source.GetFirstSubscript() == 0 && target.IsText() {
 		found = newOutputCast(source, target.Base())
 	}
 	if castContext == Explicit && (source.IsInteger() && target == types.Bytea || source == types.Bytea && target.IsInteger()) {
@@ -100,6 +99,13 @@ func NewCast(operand Expr, target types.Type, castContext CastContext) (Expr, er
 		return cast{convert: newArrayConversion(applyModifier)}.newCall(operand, target), nil
 	}
 	return cast{convert: applyModifier}.newCall(operand, target), nil
+}
+
+// SetStartsAtZero returns array with a lower bound of 0 if startsAtZero, and otherwise of 1.
+func SetStartsAtZero(array Expr, startsAtZero bool) Expr {
+	target := array.Type()
+	target.StartsAtZero = startsAtZero
+	return cast{}.newCall(array, target)
 }
 
 func (c cast) newCall(operand Expr, target types.Type) Expr {

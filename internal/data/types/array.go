@@ -3,6 +3,7 @@ package types
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"iter"
 	"strings"
 
@@ -46,8 +47,11 @@ func AppendElements(elements []Datum, array Datum) []Datum {
 	return elements
 }
 
-func newArrayTextOutput(appendElement OutputFunc) OutputFunc {
+func newArrayTextOutput(arrayType Type, appendElement OutputFunc) OutputFunc {
 	return func(buffer []byte, value Datum, environment *Environment) []byte {
+		if arrayType.StartsAtZero && len(value.Bytes()) > 0 {
+			buffer = fmt.Appendf(buffer, "[0:%d]=", len(AppendElements(nil, value))-1)
+		}
 		buffer = append(buffer, '{')
 		start := len(buffer)
 		for element := range value.Elements() {
@@ -150,7 +154,8 @@ func readArrayElement(element []byte, text string) (result []byte, rest string, 
 	return nil, "", false, false
 }
 
-func newArrayBinaryOutput(elementType Type) OutputFunc {
+func newArrayBinaryOutput(arrayType Type) OutputFunc {
+	elementType := arrayType.Element()
 	appendElement := GetOutputFunc(elementType, BinaryFormat)
 	return func(buffer []byte, value Datum, environment *Environment) []byte {
 		var count, hasNull uint32
@@ -162,7 +167,7 @@ func newArrayBinaryOutput(elementType Type) OutputFunc {
 		}
 		// The header is the dimension count, a NULL flag, the element OID and, for each dimension,
 		// its length and lower bound.
-		header := []uint32{min(count, 1), hasNull, elementType.OID(), count, 1}
+		header := []uint32{min(count, 1), hasNull, elementType.OID(), count, uint32(arrayType.GetFirstSubscript())}
 		for _, field := range header[:3+2*header[0]] {
 			buffer = binary.BigEndian.AppendUint32(buffer, field)
 		}

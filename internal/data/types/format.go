@@ -101,9 +101,9 @@ func GetOutputFunc(t Type, format Format) OutputFunc {
 	case format == TextFormat && t.IsVector:
 		return appendVectorText
 	case format == TextFormat:
-		return newArrayTextOutput(GetOutputFunc(t.Element(), TextFormat))
+		return newArrayTextOutput(t, GetOutputFunc(t.Element(), TextFormat))
 	default:
-		return newArrayBinaryOutput(t.Element())
+		return newArrayBinaryOutput(t)
 	}
 }
 
@@ -152,7 +152,7 @@ func FormatText(t Type, value Datum) string {
 			return number.Numeric().AppendCompactText(buffer)
 		}
 		if t.IsArray {
-			format = newArrayTextOutput(format)
+			format = newArrayTextOutput(t, format)
 		}
 	}
 	return string(format(nil, value, &Environment{}))

@@ -71,9 +71,8 @@ func (b *binder) bindRecursion(common *commonTable) error {
 		return err
 	}
 	previous := b.slots.Add("previous iteration", types.Bytea.Array())
-	common.columns, common.workingTable = initial.targets, getNewRows(previous)
-	recursive, err := b.bindSelect(s, node.Rarg)
-	common.mayBeRecursive, common.workingTable = common.workingTable == nil, nil
+	common.columns = initial.targets
+	recursive, err := b.bindRecursiveTerm(s, common, previous)
 	switch {
 	case err != nil || !common.mayBeRecursive:
 		return err
@@ -96,6 +95,24 @@ func (b *binder) bindRecursion(common *commonTable) error {
 	}
 	common.shared.IsEndless = node.All && !recursive.query.ContainsQuery(mayDropRows)
 	return nil
+}
+
+// bindRecursiveTerm binds the query after the last UNION, and sets common.mayBeRecursive.
+func (b *binder) bindRecursiveTerm(s *scope, common *commonTable, previous expr.Expr) (*boundSelect, error) {
+	common.workingTable = getNewRows(previous)
+	term, err := b.bindSelect(s, common.definition.Rarg)
+	common.mayBeRecursive, common.workingTable = common.workingTable == nil, nil
+	if err != nil || !common.mayBeRecursive {
+		return term, err
+	}
+	// As in any union, a column whose arrays have different lower bounds starts at 1. The term must read it so too.
+	for i, item := range term.targets[:min(len(term.targets), len(common.columns))] {
+		if initial := &common.columns[i]; initial.value.Type().StartsAtZero && initial.value.Type() != item.value.Type() {
+			initial.value = expr.SetStartsAtZero(initial.value, false)
+			return b.bindRecursiveTerm(s, common, previous)
+		}
+	}
+	return term, nil
 }
 
 // mayDropRows reports whether query, a part of a recursive term, can be empty although the working table is not.

@@ -21,6 +21,9 @@ SELECT keys[subscript], keys[0], (keys[0:1])[1], array_position(keys, 2::int2), 
 CREATE VIEW index_keys AS SELECT indexrelid, indkey::int2[] AS keys FROM pg_index
 CREATE OR REPLACE VIEW index_keys AS SELECT indexrelid, indkey::int2[] AS keys FROM pg_index
 SELECT keys[0], (keys::int4[])[0], keys::text[] @> '{2}' FROM index_keys WHERE indexrelid = 'book_by_y'::regclass
+SELECT keys, keys::text, keys::int4[], array_remove(keys, 2::int2), (keys || 7::int2)[0], 7::int2 || keys, keys || keys, '{7}'::int2[] || keys, array_replace(keys, 2::int2, 7::int2), keys[0:0] FROM index_keys WHERE indexrelid = 'book_by_y'::regclass
+WITH RECURSIVE remaining (keys, number) AS (SELECT keys, 1 FROM index_keys WHERE indexrelid = 'book_by_y'::regclass UNION ALL SELECT array_remove(keys, number::int2), number + 1 FROM remaining WHERE number < 5) SELECT keys, keys[0] FROM remaining ORDER BY number
+WITH RECURSIVE remaining (keys) AS (SELECT keys FROM index_keys WHERE indexrelid = 'book_by_y'::regclass UNION ALL SELECT keys[array_lower(keys, 1) + 1:] FROM remaining WHERE cardinality(keys) > 0) SELECT array_to_string(keys, ',') FROM remaining ORDER BY 1
 DROP VIEW index_keys
 COMMENT ON CONSTRAINT shelf_a_b_key ON shelf IS 'key'; COMMENT ON CONSTRAINT book_check ON book IS 'check'; COMMENT ON CONSTRAINT book_x_y_fkey ON book IS 'reference'
 SELECT conname, description, classoid = 'pg_constraint'::regclass, obj_description(c.oid, 'pg_constraint') FROM pg_constraint c JOIN pg_description ON objoid = c.oid WHERE conrelid IN ('book'::regclass, 'shelf'::regclass) ORDER BY 1
