@@ -59,6 +59,10 @@ func (q *Query) buildOperator(p *pipeline, input operator, s *stage) operator {
 		return &distinct{
 			operator: input, query: q, account: q.newAccount(s, memoryForRows),
 			runs: runDetector{key: rowKey{columns: step.Keys[:step.PresortedCount]}}, key: rowKey{columns: step.Keys[step.PresortedCount:]},
+			passes: distinctPasses{
+				hashPasses:     hashPasses{mayRepeatInput: step.MayRepeatInput && s.depth == 0},
+				inputOperators: slices.Clip(p.operators), bitAccount: q.newAccount(s, memoryForRows),
+			},
 		}
 	case *plan.Sort:
 		sort := q.buildCollect(p, input, s, getSortColumns(step.Keys[:step.PresortedCount]), q.buildSorter(s, step))

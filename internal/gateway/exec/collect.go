@@ -132,11 +132,16 @@ func (c *collect) addRow() error {
 	return c.collector.add()
 }
 
-func (c *collect) restartInput() {
-	for _, o := range c.inputOperators {
+// closeInput frees the memory of inputOperators before they start another pass.
+func (q *Query) closeInput(inputOperators []operator) {
+	for _, o := range inputOperators {
 		o.close()
 	}
-	c.query.budget.releaseUnusedCapacity()
+	q.budget.releaseUnusedCapacity()
+}
+
+func (c *collect) restartInput() {
+	c.query.closeInput(c.inputOperators)
 	c.heldEvent = eventPending
 	c.outputIndex, c.outputEnd = 0, 0
 	if c.runOrder != nil {

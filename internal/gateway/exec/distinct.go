@@ -15,27 +15,65 @@ type distinct struct {
 	seen    keyTable
 	// digest stands for a longer key. Its length tells it from every plain one.
 	digest [maxPlainKeyBytes + 1]byte
+	passes distinctPasses
 }
 
-func (d *distinct) open(demand demand) { d.operator.open(demand.toEstimate()) }
+func (d *distinct) open(demand demand) {
+	d.passes.reset(&d.query.budget)
+	d.passes.hasLimit = demand.totalRows > 0
+	d.operator.open(demand.toEstimate())
+}
 
 func (d *distinct) next(isRequired bool) (event, error) {
 	for {
 		e, err := d.operator.next(isRequired)
-		if err != nil || e == eventPending {
+		isEmitted := false
+		switch {
+		case err != nil:
+		case e == eventPending:
+			return e, nil
+		case e == eventRow:
+			isEmitted, err = d.addRow()
+		case d.passes.phase == phaseMarking:
+			err = d.startNextPass()
+		default:
+			err = d.checkRepeatedInput()
+			d.close()
 			return e, err
 		}
-		if e != eventRow {
-			d.close()
-			return e, nil
-		}
-		if d.runs.startsRun(d.query.row) {
-			d.close()
-		}
-		if _, byteCount := d.seen.add(d.encodeKey()); byteCount > 0 {
-			return eventRow, d.account.reserve(d.query.ctx, byteCount)
+		switch {
+		case err != nil && !d.tryRestartPass(err):
+			return eventPending, err
+		case err == nil && isEmitted:
+			d.passes.emittedCount++
+			return eventRow, nil
 		}
 	}
+}
+
+// addRow takes the shared row, and reports whether to emit it.
+func (d *distinct) addRow() (isEmitted bool, err error) {
+	if d.runs.startsRun(d.query.row) {
+		d.clearKeys()
+	}
+	key := d.encodeKey()
+	if d.passes.phase != phaseStreaming {
+		return d.addRepeatedRow(key)
+	}
+	return d.addKey(key)
+}
+
+func (d *distinct) addKey(key []byte) (isAdded bool, err error) {
+	_, byteCount := d.seen.add(key)
+	switch p := &d.passes; {
+	case byteCount == 0:
+		return false, nil
+	case p.phase == phaseStreaming && p.hasLimit:
+		// The limit may still end the query within the budget, without reading the whole input.
+	case d.account.isNearBudget(byteCount) && d.tryNarrowPass():
+		return false, errPassAbandoned
+	}
+	return true, d.account.reserve(d.query.ctx, byteCount)
 }
 
 // encodeKey keeps the memory of a row independent of its width, which the planner does not know.
@@ -49,7 +87,18 @@ func (d *distinct) encodeKey() []byte {
 	return d.digest[:]
 }
 
-func (d *distinct) close() {
+func (d *distinct) skipGroup(depth int) {
+	d.close()
+	d.operator.skipGroup(depth)
+}
+
+func (d *distinct) clearKeys() {
 	d.seen.Reset()
 	d.account.releaseAll()
+}
+
+func (d *distinct) close() {
+	d.clearKeys()
+	d.passes.phase, d.passes.emittedCount, d.passes.firstRowBits = phaseStreaming, 0, nil
+	d.passes.bitAccount.releaseAll()
 }

@@ -26,7 +26,9 @@ type fetcher struct {
 	program   []byte
 	// hasProgram reports whether program is bound to this execution's parameters.
 	hasProgram bool
-	replyBytes int
+	// keepsDuplicates reports that program is that of the step's PlainPushdown.
+	keepsDuplicates bool
+	replyBytes      int
 	// examinedKeyCount counts the keys of this execution.
 	examinedKeyCount int
 	// partKeyCount is the expected size of a position with isStridePart, and partReplyBytes its byte cap.
@@ -43,7 +45,7 @@ type fetcher struct {
 }
 
 func (f *fetcher) beginExecution() {
-	f.hasProgram = false
+	f.hasProgram, f.keepsDuplicates = false, false
 	f.examinedKeyCount = 0
 	f.replyBytes = int(f.estimates.replyBytes.Load())
 }
@@ -63,8 +65,16 @@ func (f *fetcher) endExecution() {
 }
 
 func (f *fetcher) bindProgram() (err error) {
-	if !f.hasProgram && f.step.Pushdown != nil {
-		f.program, err = f.step.Pushdown.AppendProgram(f.program[:0], f.query.context)
+	pushdown := f.step.Pushdown
+	if f.step.DropsDuplicates && f.query.keepsDuplicates {
+		pushdown = f.step.PlainPushdown
+		if !f.keepsDuplicates {
+			// A request in flight may still read the buffer.
+			f.program, f.hasProgram, f.keepsDuplicates = nil, false, true
+		}
+	}
+	if !f.hasProgram && pushdown != nil {
+		f.program, err = pushdown.AppendProgram(f.program[:0], f.query.context)
 		f.hasProgram = err == nil
 	}
 	return err

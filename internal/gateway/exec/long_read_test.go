@@ -155,6 +155,9 @@ func TestPassesGiveTheRowsOfALargeBudget(t *testing.T) {
 		"distinct values": {func(mayRepeatInput bool) plan.Step {
 			return &plan.Aggregate{Calls: []plan.AggregateCall{rowCountCall, distinctCall}, MayRepeatInput: mayRepeatInput}
 		}, []*expr.Column{rowCount, distinctCount}},
+		"distinct rows": {func(mayRepeatInput bool) plan.Step {
+			return &plan.Distinct{Keys: []plan.Column{{Slot: payload.Slot, Type: payload.Type()}}, MayRepeatInput: mayRepeatInput}
+		}, columns},
 		"sort": {func(mayRepeatInput bool) plan.Step {
 			return &plan.Sort{Keys: []plan.SortKey{{Column: key, Descending: true}}, MayRepeatInput: mayRepeatInput}
 		}, columns},

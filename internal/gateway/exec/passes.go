@@ -11,8 +11,8 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 )
 
-// Nothing spills to disk. A grouping or a sort that outgrows the budget instead runs its input several times, at the
-// same snapshot, and holds another part of the rows in each pass.
+// Nothing spills to disk. A grouping, a distinct or a sort that outgrows the budget instead runs its input several times, at
+// the same snapshot, and holds another part of the rows in each pass.
 
 const (
 	// maxPassCount bounds the repeated work. Beyond it the query is refused.
@@ -43,7 +43,7 @@ const (
 	dividedValues
 )
 
-// hashPasses assigns maxPassCount hash partitions to the passes of an aggregator.
+// hashPasses assigns maxPassCount hash partitions to the passes of an aggregator or a distinct.
 type hashPasses struct {
 	mayRepeatInput, isEnabled bool
 	division                  division

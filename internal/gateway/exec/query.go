@@ -60,6 +60,8 @@ type Query struct {
 	// isConcurrent is set while one of several tasks runs. hasSharedBatch reports that such a task has
 	// requested a page that is not sent yet.
 	isConcurrent, hasSharedBatch bool
+	// keepsDuplicates makes each Lookup with DropsDuplicates use its PlainPushdown.
+	keepsDuplicates bool
 	// passNumber counts the passes over such tasks.
 	passNumber int
 	// meter is that of the competing branch that is running, or nil.
@@ -105,7 +107,7 @@ func (p *Program) start(ctx context.Context, options Options, storage storage) (
 	q.context = options.Context
 	q.receivedBytes, q.longestWait = 0, 0
 	q.keyCount, q.roundTripCount, q.planChangeCount = 0, 0, 0
-	q.spreadPartCount = 0
+	q.spreadPartCount, q.keepsDuplicates = 0, false
 	q.waitTime = 0
 	q.isEnded, q.err = false, nil
 	for _, f := range q.fetchers {

@@ -24,6 +24,10 @@ type Lookup struct {
 	MustExist bool
 	// Pushdown is the filter and projection that the store applies, or nil.
 	Pushdown Pushdown
+	// DropsDuplicates reports that Pushdown may leave out entries that equal an earlier one. PlainPushdown is then
+	// the same program without that, or nil.
+	DropsDuplicates bool
+	PlainPushdown   Pushdown
 	// Decoder sets Slots from an entry.
 	Decoder *encoding.Decoder
 	Slots   []int

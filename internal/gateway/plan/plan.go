@@ -95,6 +95,8 @@ type Distinct struct {
 	Keys []Column
 	// PresortedCount is the number of leading Keys whose equal values are adjacent in the input.
 	PresortedCount int
+	// MayRepeatInput is as in Sort, but the rows must also come in the same order.
+	MayRepeatInput bool
 }
 
 // Aggregate emits one row per distinct value of Keys, in order of first appearance, with the result

@@ -28,3 +28,19 @@ func TestWideRowsGiveSameResultUnderSmallBudget(t *testing.T) {
 		require.Equal(t, expected, client.MustRun(query), query)
 	}
 }
+
+func TestUnderestimatedDistinctGivesSameRowsUnderSmallBudget(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	// Each of the 40,000 keys has three adjacent rows, which a store combines unless a reply ends between them.
+	client.MustRun("CREATE TABLE readings (id int PRIMARY KEY); INSERT INTO readings SELECT generate_series(1, 120000)")
+	for _, query := range []string{
+		"SELECT DISTINCT id / 3, lpad((id / 3)::text, 80) FROM readings LIMIT 39000",
+		"SELECT DISTINCT lpad(number::text, 80), number FROM unnest(ARRAY(SELECT id % 40000 FROM readings WHERE id < 60000 ORDER BY id)) number",
+	} {
+		client.MustRun("SET ordex.query_memory_budget = '128MB'")
+		expected := client.MustRun(query)
+		client.MustRun("SET ordex.query_memory_budget = '4MB'")
+		require.True(t, expected == client.MustRun(query), query)
+	}
+}

@@ -13,6 +13,8 @@ func (o *optimizer) allowPasses(steps []plan.Step, allowsSorts bool) {
 		switch step := step.(type) {
 		case *plan.Aggregate:
 			step.MayRepeatInput = o.unorderedGroupings[step]
+		case *plan.Distinct:
+			step.MayRepeatInput = len(step.Keys) > step.PresortedCount
 		case *plan.Sort:
 			step.MayRepeatInput = allowsSorts && !step.MayTruncate
 		case *plan.Alternatives:
@@ -40,7 +42,10 @@ func stabilizeGroupOrders(steps []plan.Step, isRepeated, needsStableOrder bool) 
 			needsStableOrder = isRepeated
 		case *plan.Sort:
 			isRepeated = isRepeated || step.MayRepeatInput
-		case *plan.Limit, *plan.Distinct:
+		case *plan.Distinct:
+			isRepeated = isRepeated || step.MayRepeatInput
+			needsStableOrder = isRepeated
+		case *plan.Limit:
 			needsStableOrder = isRepeated
 		case *plan.Alternatives:
 			for _, branch := range step.Branches {

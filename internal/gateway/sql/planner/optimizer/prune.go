@@ -201,16 +201,26 @@ func (e *emitter) readsManyRows() bool {
 }
 
 // compilePrograms sets the store's program of each Lookup.
-func (e *emitter) compilePrograms() error {
+func (e *emitter) compilePrograms() (err error) {
 	for lookup, read := range e.reads {
-		filter := joinConditions(read.filters)
-		template, err := pushdown.NewTemplate(read.index.Layout, read.listAllColumns(), filter, read.outputColumns, read.aggregation)
+		lookup.Pushdown, err = read.compileProgram(read.aggregation)
+		lookup.DropsDuplicates = read.aggregation != nil && len(read.aggregation.Calls)+len(read.aggregation.Order) == 0
+		if err == nil && lookup.DropsDuplicates {
+			lookup.PlainPushdown, err = read.compileProgram(nil)
+		}
 		if err != nil {
 			return err
 		}
-		if template != nil {
-			lookup.Pushdown = &storeProgram{Template: template, filter: filter, aggregation: read.aggregation}
-		}
 	}
 	return nil
+}
+
+// compileProgram returns nil if the store has nothing to do. aggregation may be nil.
+func (r *tableRead) compileProgram(aggregation *pushdown.Aggregation) (plan.Pushdown, error) {
+	filter := joinConditions(r.filters)
+	template, err := pushdown.NewTemplate(r.index.Layout, r.listAllColumns(), filter, r.outputColumns, aggregation)
+	if err != nil || template == nil {
+		return nil, err
+	}
+	return &storeProgram{Template: template, filter: filter, aggregation: aggregation}, nil
 }
