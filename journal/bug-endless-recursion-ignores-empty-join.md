@@ -6,4 +6,4 @@
 - **Fix:** An existence test of the other inner relations, with their own conditions, precedes the recursion. So does an uncorrelated `EXISTS` of the query.
 - **Test:** `rewrites.sql` in `testing/differential`.
 - **Cost:** Such a query reads the other relations up to their first row once more. Not timed.
-- **Remains:** A set-returning function or a volatile relation is not tested, since the optimizer cannot copy it.
+- **See also:** `bug-endless-recursion-ignores-empty-function.md` and `bug-endless-recursion-guard-reads-cross-product.md`.

@@ -96,3 +96,24 @@ func TestAggregateThatCanFailMayPrecedeItsInnerJoin(t *testing.T) {
 		return isAggregate && len(grouping.Calls) == 2
 	}))
 }
+
+func TestGuardsOfEndlessRecursionReadNoCrossProduct(t *testing.T) {
+	statement, err := buildStatement(loadCatalog(t), `WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers)
+		SELECT n FROM numbers JOIN orders a ON a.id = n JOIN orders b ON b.id = n + 1 WHERE a.customer_id + b.customer_id > 38000 LIMIT 1`)
+	require.NoError(t, err)
+	var lookupCounts []int
+	findStep(statement.Plan.Steps, func(step plan.Step) bool {
+		if guard, isNested := step.(*plan.Nested); isNested && guard.Kind == plan.Semi {
+			lookupCount := 0
+			findStep(guard.Steps, func(inner plan.Step) bool {
+				if _, isLookup := inner.(*plan.Lookup); isLookup {
+					lookupCount++
+				}
+				return false
+			})
+			lookupCounts = append(lookupCounts, lookupCount)
+		}
+		return false
+	})
+	assert.Equal(t, []int{1, 1}, lookupCounts)
+}

@@ -82,6 +82,9 @@ WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers) SEL
 WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers) SELECT n FROM rw_sizes JOIN numbers ON n = size WHERE id = 2 LIMIT 1;
 WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers) SELECT n FROM rw_sizes JOIN numbers ON n = size WHERE size > 999 LIMIT 1;
 WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers) SELECT n FROM numbers WHERE EXISTS (SELECT FROM rw_sizes WHERE size > 999) LIMIT 1;
+WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers) SELECT n FROM numbers, generate_series(1, 0) LIMIT 1;
+WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers) SELECT n, position FROM numbers JOIN unnest(ARRAY[4, 5]) WITH ORDINALITY list (element, position) ON element = n WHERE position > 1 LIMIT 1;
+WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers), levels (depth) AS (SELECT 1 UNION ALL SELECT depth + 1 FROM levels WHERE depth < 3) SELECT n FROM numbers, levels WHERE depth > 5 LIMIT 1;
 DROP TABLE rw_sizes;
 
 -- A union of constant rows is a VALUES list.

@@ -31,11 +31,27 @@ func (r Renaming) Apply(root expr.Expr) expr.Expr {
 // Clone returns a copy of query that writes other slots, so that one plan can have both. It returns nil
 // if query has a relation whose slots cannot be renamed.
 func (s *Slots) Clone(query *Query) (*Query, Renaming) {
+	if query.ContainsQuery(func(q *Query) bool {
+		return slices.ContainsFunc(q.Relations, func(r *Relation) bool { return r.Generate != nil })
+	}) {
+		return nil, nil
+	}
+	return s.cloneQuery(query)
+}
+
+// CloneWithGenerators is Clone for a query that may have set-returning functions. The optimizer has no estimates for their copies.
+func (s *Slots) CloneWithGenerators(query *Query) *Query {
+	clone, renaming := s.cloneQuery(query)
+	if clone != nil {
+		renaming.renameGenerators(clone)
+	}
+	return clone
+}
+
+func (s *Slots) cloneQuery(query *Query) (*Query, Renaming) {
 	var written SlotSet
 	query.CollectSlots(new(SlotSet), &written)
-	isOpaque := func(r *Relation) bool {
-		return r.Generate != nil || r.Shared != nil && r.Shared.Source.Inputs.Intersects(written)
-	}
+	isOpaque := func(r *Relation) bool { return r.Shared != nil && r.Shared.Source.Inputs.Intersects(written) }
 	if query.ContainsQuery(func(q *Query) bool { return q.Locker != nil || slices.ContainsFunc(q.Relations, isOpaque) }) {
 		return nil, nil
 	}

@@ -57,44 +57,6 @@ func (p *pipeline) emitSharedScan(choice *joinChoice) {
 	p.add(&plan.SharedScan{Source: source, Slots: scan.Slots})
 }
 
-// guardEndlessJoin returns query with a test that the relations which are joined to an endless one have a row.
-// Without it, an empty join would read the endless relation forever.
-func (o *optimizer) guardEndlessJoin(query *logical.Query) *logical.Query {
-	if query.UnionColumns != nil || !slices.ContainsFunc(query.Relations, (*logical.Relation).IsEndless) {
-		return query
-	}
-	// excluded has the slots of query that others lacks.
-	var excluded logical.SlotSet
-	query.CollectSlots(new(logical.SlotSet), &excluded)
-	others := &logical.Query{}
-	for _, relation := range query.Relations {
-		inputs, outputs := relation.GetSlots()
-		if relation.Join == plan.Inner && relation.Generate == nil && !relation.IsEndless() && !relation.IsVolatile() && !inputs.Intersects(excluded) {
-			others.Relations = append(others.Relations, relation)
-			excluded.RemoveAll(outputs)
-		}
-	}
-	for _, definition := range query.Definitions {
-		if !logical.GetInputSlots(definition.Value).Intersects(excluded) && !logical.IsVolatile(definition.Value) && !definition.IsMarker && !definition.IsSequenced {
-			others.Definitions = append(others.Definitions, definition)
-			excluded.RemoveAll(logical.GetInputSlots(expr.NewColumn(definition.Slot, "", definition.Value.Type())))
-		}
-	}
-	for _, condition := range query.Conditions {
-		if !logical.GetInputSlots(condition).Intersects(excluded) && !logical.IsVolatile(condition) {
-			others.Conditions = append(others.Conditions, condition)
-		}
-	}
-	guard, _ := o.cloneJoins(others, nil)
-	if guard == nil || len(guard.Relations) == 0 {
-		return query
-	}
-	guarded := *query
-	guarded.Relations = append(slices.Clone(query.Relations), &logical.Relation{Join: plan.Semi, Query: guard})
-	o.adoptQuery(guard)
-	return &guarded
-}
-
 // requireEndlessNodeFirst starts the join order with an endless relation. Later, it would never end for the first input row.
 // Only uncorrelated existence tests precede it, since they can end the query.
 func (g *joinGraph) requireEndlessNodeFirst() {
