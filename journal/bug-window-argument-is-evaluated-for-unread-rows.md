@@ -6,4 +6,4 @@
 - **Fix:** The value and default of `lag`, `lead`, `first_value`, `last_value` and `nth_value` keep a data exception in a further field, which is raised if the value is returned.
 - **Test:** `window.sql` in `testing/differential`.
 - **Cost:** An argument that can fail is evaluated twice. Not timed.
-- **Remains:** A volatile argument, a subquery and a computed column of a subquery in FROM are evaluated for every row.
+- **Remains:** See `bug-window-argument-from-subquery-fails-for-unread-row.md`.

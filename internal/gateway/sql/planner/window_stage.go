@@ -25,6 +25,9 @@ func (b *binder) addWindowStages(result *boundSelect, node *pg.SelectStmt) error
 	case result.setFunctions != nil || len(node.LockingClause) > 0:
 		return sqlerror.NewUnsupported("a window function with a locking clause or a set-returning function in the select list")
 	}
+	if err := b.deferArgumentErrors(query, result.windowCalls); err != nil {
+		return err
+	}
 	input := &logical.Query{
 		Relations: query.Relations, Conditions: query.Conditions,
 		IsGrouped: query.IsGrouped, GroupKeys: query.GroupKeys, Aggregates: query.Aggregates, Having: query.Having,

@@ -12,6 +12,11 @@ SELECT id, first_value(10 / (id - 2)) OVER w, last_value(10 / (id - 1)) OVER (w 
 SELECT id, lag(10 / (id - 300), 1, 10 / (id - 2)) OVER w, lead(10 / (id - 1)) OVER w FROM bills WINDOW w AS (ORDER BY id);
 SELECT id, first_value(10 / (id - 1)) OVER (ORDER BY id) FROM bills;
 SELECT id, lag(id, 1, 10 / (id - 1)) OVER (ORDER BY id) FROM bills;
+SELECT id, first_value(ratio) OVER (ORDER BY id), first_value((SELECT 10 / (id - 2))) OVER (ORDER BY id) FROM (SELECT id, 10 / (id - 2) AS ratio FROM bills) ratios;
+SELECT id, last_value(ratio) OVER (ORDER BY id) FROM (SELECT id, 10 / (id - 2) AS ratio FROM bills) ratios;
+WITH ratios AS (SELECT id, 10 / (id - 2) AS ratio FROM bills), sums AS (SELECT id, ratio + ratio AS doubled FROM ratios) SELECT id, rank() OVER (ORDER BY id DESC), first_value(doubled + 1) OVER (ORDER BY id) FROM sums;
+SELECT b.id, lead(ratio, 2) OVER (ORDER BY b.id) FROM bills b LEFT JOIN (SELECT id, 1000 / (id - 2) AS ratio FROM bills WHERE id % 2 = 0) ratios USING (id);
+WITH ratios AS (SELECT id, 1000 / id AS ratio FROM (SELECT id FROM bills ORDER BY id LIMIT 9) first_bills), shifted AS (SELECT id, lag(ratio) OVER (ORDER BY id) AS previous FROM ratios) SELECT * FROM shifted JOIN ratios USING (id);
 SELECT row_number() OVER (), 'x', NULL, rank() OVER (PARTITION BY 'a', 1 ORDER BY 2);
 SELECT count(*) FROM (SELECT row_number() OVER (PARTITION BY payer) FROM bills) b;
 SELECT DISTINCT payer FROM (SELECT payer, row_number() OVER (PARTITION BY payer) FROM bills) b;

@@ -66,3 +66,10 @@ func GetCaughtError(caught types.Datum) error {
 	text := string(caught.Bytes())
 	return sqlerror.New(text[:sqlStateLength], text[sqlStateLength:])
 }
+
+// NewErrorCheck returns a condition that raises caught, the error of a DeferredError, and is true if that is NULL.
+func NewErrorCheck(caught expr.Expr) (expr.Expr, error) {
+	return expr.NewStableCall("raise_error", types.Bool, []types.Type{types.Text}, []expr.Expr{caught}, func(values []types.Datum) (types.Datum, error) {
+		return types.NewBool(true), GetCaughtError(values[0])
+	})
+}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/data/expr"
-	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
@@ -114,11 +113,4 @@ func (g *joinGraph) postponeVolatileReaders() {
 			node.required, node.readsVolatileSlot = node.required&^afterJoins|g.all&^readers, true
 		}
 	}
-}
-
-// newErrorCheck returns a condition that raises caught, the error of a logical.DeferredError, and is true if that is NULL.
-func newErrorCheck(caught expr.Expr) expr.Expr {
-	return requireBuilt(expr.NewStableCall("raise_error", types.Bool, []types.Type{types.Text}, []expr.Expr{caught}, func(values []types.Datum) (types.Datum, error) {
-		return types.NewBool(true), logical.GetCaughtError(values[0])
-	}))
 }

@@ -81,7 +81,7 @@ func (e earlyGrouping) addPhases(call plan.AggregateCall, innerName, outerName s
 	var outerFilter expr.Expr
 	if expr.CanFail(argument) {
 		// An error counts only if the join keeps its group.
-		outerFilter = newErrorCheck(e.addAggregate(e.inner, "min", &logical.DeferredError{Operand: argument, ReturnsError: true}, call.Filter))
+		outerFilter = requireBuilt(logical.NewErrorCheck(e.addAggregate(e.inner, "min", &logical.DeferredError{Operand: argument, ReturnsError: true}, call.Filter)))
 		argument = &logical.DeferredError{Operand: argument}
 	}
 	return e.addAggregate(e.outer, outerName, e.addAggregate(e.inner, innerName, argument, call.Filter), outerFilter)

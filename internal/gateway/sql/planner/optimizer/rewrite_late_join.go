@@ -71,7 +71,7 @@ func (g *joinGraph) deferAggregateErrors(groups, join *logical.Query) bool {
 		match, _ := g.slots.Clone(join)
 		match.Conditions = append(match.Conditions, &expr.NullTest{Operand: caught, IsNegated: true})
 		groups.Relations = append(groups.Relations, &logical.Relation{Join: plan.First, Query: match})
-		groups.Having = append(groups.Having, newErrorCheck(g.slots.Define(match, "error", caught)))
+		groups.Having = append(groups.Having, requireBuilt(logical.NewErrorCheck(g.slots.Define(match, "error", caught))))
 		g.adoptQuery(match)
 	}
 	return true

@@ -89,16 +89,22 @@ func (c *Call) resolveValueFunction(given []expr.Expr) error {
 	return nil
 }
 
+// ListDeferrableArguments returns the indexes of the arguments that matter only for the rows whose value the call returns,
+// and can be evaluated twice.
+func (c *Call) ListDeferrableArguments() []int {
+	if c.aggregate != nil || rankTypes[c.Name] != types.Unknown {
+		return nil
+	}
+	return slices.DeleteFunc([]int{valueArgument, defaultArgument}, func(index int) bool { return logical.IsVolatile(c.Arguments[index]) })
+}
+
 // AppendFields appends the call's fields to those of a row. All are evaluated when the row is packed, so the error of an
 // argument that the call may never return is kept in a further field.
 func (c *Call) AppendFields(fields []expr.Expr) []expr.Expr {
 	c.FirstField = len(fields)
 	fields = append(fields, c.Arguments...)
-	if c.aggregate != nil || rankTypes[c.Name] != types.Unknown {
-		return fields
-	}
-	for _, index := range []int{valueArgument, defaultArgument} {
-		if argument := c.Arguments[index]; expr.CanFail(argument) && !logical.IsVolatile(argument) {
+	for _, index := range c.ListDeferrableArguments() {
+		if argument := c.Arguments[index]; expr.CanFail(argument) {
 			fields[c.FirstField+index], c.errorFields[index] = &logical.DeferredError{Operand: argument}, len(fields)
 			fields = append(fields, &logical.DeferredError{Operand: argument, ReturnsError: true})
 		}
