@@ -9,5 +9,7 @@
   A checksum of the keys turns a difference between two passes into an error.
 - **Test:** `TestUnderestimatedDistinctGivesSameRowsUnderSmallBudget`, which also fails if the stores keep dropping duplicates, and `TestPassesGiveTheRowsOfALargeBudget`.
 - **Cost:** Without a LIMIT, the passes start at five sixths of the budget, as for a grouping, so a query that just fitted now reads its input at least four times.
-  They hold a bit for each input row. A hashed grouping before a DISTINCT emits its groups in another order. Not timed against the old form.
+  They hold a bit for each input row. A hashed grouping before a DISTINCT emits its groups in another order.
+  Passes multiply with those of a grouping: two such queries over 150,000 rows, which gave 53200 under 4 MB, took 22 s and 42 s on an overloaded machine.
+  On that machine, 5 million rows with 1,000 keys took 0.67, 0.77 and 0.48 s, alternating with 0.65, 0.68 and 0.63 s before the fix.
 - **Failed attempt:** Using the blocking form everywhere gave 53200 for two queries over wide rows that worked.
