@@ -91,6 +91,29 @@ func (v *FunctionVariants) add(other FunctionVariants) {
 	v.revised |= other.revised
 }
 
+// AddDefinition adds the calls of a new definition in c, except those whose other variant c already has.
+func (v *FunctionVariants) AddDefinition(c *Catalog, root *pg.Node, isLegacy bool) {
+	if isLegacy {
+		v.legacy |= findRules(root) &^ c.functionVariants.revised
+	} else {
+		v.revised |= findRules(root) &^ c.functionVariants.legacy
+	}
+}
+
+// FindContradiction returns one of others that calls the other variant of a function which both v and changed have, or nil.
+func (v *FunctionVariants) FindContradiction(changed, others []*Table) *Table {
+	var kept FunctionVariants
+	for _, table := range changed {
+		kept.add(table.functionVariants)
+	}
+	for _, other := range others {
+		if (v.legacy&kept.legacy&other.functionVariants.revised)|(v.revised&kept.revised&other.functionVariants.legacy) != expr.NoLegacyRules {
+			return other
+		}
+	}
+	return nil
+}
+
 // versionedCallSubstrings has a part of each spelling of a versioned call. Other definitions need no parsing.
 var versionedCallSubstrings = []string{"lower", "upper", "initcap", "ilike", "~", "^", "pow", "date_trunc"}
 

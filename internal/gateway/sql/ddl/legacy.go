@@ -23,7 +23,11 @@ func (m *Manager) UsesLegacyRules() bool {
 func (s *statement) isLegacyDefinition(table *catalog.Table, root *pg.Node, key string) bool {
 	setting := s.getLegacyDefinitions()
 	if setting == "" {
-		return s.usesLegacyRules(table, root)
+		isLegacy := s.usesLegacyRules(table, root)
+		if root != nil {
+			s.chosenVariants.AddDefinition(s.schema, root, isLegacy)
+		}
+		return isLegacy
 	}
 	return s.manager.UsesLegacyRules() || setting == catalog.AllDefinitions || strings.Contains(setting, key)
 }
@@ -51,6 +55,28 @@ func (s *statement) refuseHostZone(table *catalog.Table, index *catalog.Index) e
 func (s *statement) usesLegacyRules(table *catalog.Table, root *pg.Node) bool {
 	return s.manager.UsesLegacyRules() ||
 		(s.schema.UsesLegacyFunctions() || table != nil && table.GetLegacyRules() != expr.NoLegacyRules) && root != nil && catalog.HasVersionedCall(root)
+}
+
+// checkChosenVariants refuses a commit whose definitions disagree with one that another transaction has committed since,
+// because a statement on both tables could then use only the indexes of one. A retry follows that definition.
+func (t *Transaction) checkChosenVariants() error {
+	if t.chosenVariants == (catalog.FunctionVariants{}) {
+		return nil
+	}
+	latest, err := t.manager.DecodeCatalog(t.manager.client.Mirror.GetLatestView().Catalog)
+	if err != nil {
+		return err
+	}
+	var changed []*catalog.Table
+	for _, change := range t.changes {
+		if change.working != nil {
+			changed = append(changed, change.working)
+		}
+	}
+	if other := t.chosenVariants.FindContradiction(changed, slices.DeleteFunc(latest.ListTables(), t.HasChanged)); other != nil {
+		return newConcurrentChangeError(other)
+	}
+	return nil
 }
 
 // checkRestoredRules refuses definitions that some nodes may be unable to evaluate.

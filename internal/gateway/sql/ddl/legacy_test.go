@@ -38,6 +38,28 @@ func TestLegacyTableAffectsOnlyFunctionsOfItsDefinitions(t *testing.T) {
 	client.Expect("SELECT email ~* '^[a-z]' FROM invitations", "t")
 }
 
+func TestCommitRefusesOtherVariantOfConcurrentDefinition(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client, migration := sqltest.Connect(t, dsn), sqltest.Connect(t, dsn)
+	// The gateway knows a change once a later statement has seen it.
+	const readCatalog = "SELECT FROM users"
+	runAsLegacy(client, "CREATE TABLE users (email text); CREATE INDEX users_email ON users (lower(email))")
+	const creation = "BEGIN; CREATE TABLE invitations (email text CHECK (email = lower(email)))"
+	migration.MustRun(creation)
+	client.MustRun("DROP INDEX users_email; CREATE INDEX users_email ON users (lower(email))")
+	client.MustRun(readCatalog)
+	migration.Expect("COMMIT", "ERROR 40001")
+	migration.MustRun(creation + "; COMMIT")
+	client.Expect(`INSERT INTO invitations VALUES (U&'\A7CB')`, "ERROR 23514")
+
+	migration.MustRun("BEGIN; CREATE TABLE teams (name text CHECK (name = upper(name)))")
+	runAsLegacy(client, "CREATE TABLE projects (name text CHECK (name = upper(name)))")
+	client.MustRun(readCatalog)
+	migration.Expect("COMMIT", "ERROR 40001")
+	migration.MustRun("BEGIN; CREATE TABLE teams (name text CHECK (name = upper(name))); COMMIT")
+}
+
 func TestDocumentedQueryRecreatesAllLegacyDefinitions(t *testing.T) {
 	t.Parallel()
 	manual, err := os.ReadFile("../../../../docs/operations.md")

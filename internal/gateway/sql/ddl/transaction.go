@@ -94,6 +94,8 @@ type Transaction struct {
 	alteredCounterIDs []uint32
 	// fenceRemovals undo the write fences that the transaction may have set.
 	fenceRemovals []*metapb.FenceChange
+	// chosenVariants has the variants of functions that new definitions took from the catalog or the cluster version.
+	chosenVariants catalog.FunctionVariants
 	// settings is nil unless the transaction has changed those of the database.
 	settings *metapb.DatabaseSettings
 }
@@ -260,6 +262,9 @@ func (t *Transaction) PrepareCommit() error {
 	}
 	if err == nil {
 		err = t.guardRequirements(change)
+	}
+	if err == nil {
+		err = t.checkChosenVariants()
 	}
 	if err == nil && (len(change.Tables)+len(change.Fences) > 0 || change.Settings != nil) {
 		t.host.GetWrites().SetCatalogChange(change)
