@@ -108,3 +108,13 @@ func TestNewNameOfTableCannotBeThatOfEnum(t *testing.T) {
 		require.ErrorContains(t, err, `type "`+name+`" already exists`)
 	}
 }
+
+func TestRenamedTableKeepsDefinitionsWithQualifiedColumns(t *testing.T) {
+	t.Parallel()
+	client, options := backUpNewCluster(t, "CREATE TABLE orders (total int CHECK (orders.total >= 0)); CREATE INDEX ON orders (total) WHERE orders.total > 100")
+	_, err := Restore(t.Context(), options, Selection{TableName: "orders", NewTableName: "copies"})
+	require.NoError(t, err)
+	client.Expect("INSERT INTO copies VALUES (1)", "INSERT 0 1")
+	client.Expect("INSERT INTO copies VALUES (-1)", "ERROR 23514")
+	client.Expect("SELECT count(*) FROM pg_indexes WHERE tablename = 'copies' AND indexdef LIKE '%orders%'", "0")
+}

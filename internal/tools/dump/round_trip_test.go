@@ -309,3 +309,19 @@ func TestViewThatReadsViewNamingItIsRestored(t *testing.T) {
 	dumpAndRestore(t, dsn, "DROP VIEW labels CASCADE")
 	client.Expect("TABLE report", "report")
 }
+
+func TestExtremeTimestampsAreRestoredInAnyZone(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	client.MustRun("CREATE TABLE periods (at timestamptz); INSERT INTO periods VALUES ('4714-11-24 00:00+00 BC'), ('294276-12-31 23:59:59.999999+00')")
+	expected := client.MustRun("TABLE periods ORDER BY 1")
+	for _, zone := range []string{"America/New_York", "Asia/Tokyo"} {
+		client.MustRun("ALTER DATABASE ordex SET timezone = '" + zone + "'")
+		dumpAndRestore(t, dsn, "DROP TABLE periods")
+		client.Expect("SET timezone = 'UTC'; TABLE periods ORDER BY 1", "SET\n"+expected)
+	}
+	for _, literal := range []string{"date '4714-11-23 BC'", "timestamp '4714-11-23 23:59 BC'", "timestamptz '4714-11-23 18:59-05 BC'"} {
+		client.Expect("SELECT "+literal, "ERROR 22008")
+	}
+}

@@ -264,7 +264,11 @@ func (l *literal) getDate() (int64, error) {
 	if !IsValidDay(int(year), int(month), int(day)) {
 		return 0, ErrFieldRange
 	}
-	return CheckDate(MakeDate(int(year), int(month), int(day)))
+	date := MakeDate(int(year), int(month), int(day))
+	if date == minDate-1 { // West of UTC, the least timestamp has this date.
+		return date, nil
+	}
+	return CheckDate(date)
 }
 
 // resolve returns the date of the literal, and sets the clock and zone of a special word.
@@ -304,7 +308,11 @@ func ParseDate(text string, order DateOrder, now int64, location *time.Location)
 	if _, err := fields.parse(text, location); err != nil {
 		return 0, err
 	}
-	return fields.resolve(now, location)
+	date, err := fields.resolve(now, location)
+	if date == minDate-1 {
+		return 0, ErrDateRange
+	}
+	return date, err
 }
 
 // ParseTimestamp parses a timestamp. If hasZone, the result is in UTC, and location applies to

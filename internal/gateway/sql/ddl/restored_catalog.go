@@ -79,6 +79,10 @@ func selectRestoredEntries(manifest *bulkpb.Manifest, tableName, newTableName st
 	if newTableName != "" {
 		restored.isRenamed = newTableName != table.Name
 		renameRestoredTable(table, newTableName)
+		// A definition may qualify a column with the former name.
+		if err := rewriteColumnNames(table, table); err != nil {
+			return nil, err
+		}
 	}
 	return restored, nil
 }

@@ -113,14 +113,36 @@ func (s *statement) replaceView(name *pg.RangeVar, view *catalog.View, dependenc
 	next := previous.Clone()
 	next.View, next.Dependencies = view, dependencies
 	s.replaceObject(emptied, next)
+	s.reserveReachableViews(next)
 	return nil
+}
+
+// reserveReachableViews gives a new version to each view that view leads to, so that this transaction and one that
+// makes such a view lead back cannot both commit. If nothing refers to view, putEntry suffices for that.
+func (s *statement) reserveReachableViews(view *catalog.Object) {
+	views := s.schema.ListObjects(catalog.KindView)
+	if !slices.ContainsFunc(views, func(other *catalog.Object) bool { return slices.Contains(catalog.ListReferencedIDs(other), view.ID) }) {
+		return
+	}
+	isReachable := s.findReachableIDs(view.Dependencies)
+	for _, other := range views {
+		if _, isChanged := s.objectChanges[other.ID]; isReachable[other.ID] && !isChanged {
+			s.replaceObject(other, other.Clone())
+		}
+	}
+}
+
+// findReachableIDs returns the set of the entries that roots lead to.
+func (s *statement) findReachableIDs(roots []catalog.Dependency) map[uint32]bool {
+	// The search marks them all, since no entry has the ID 0.
+	isReachable := map[uint32]bool{}
+	s.reachesEntry(&catalog.Object{Dependencies: roots}, 0, isReachable)
+	return isReachable
 }
 
 // removeLiteralDependencies removes the selected dependencies of regclass literals from the views that roots lead to.
 func (s *statement) removeLiteralDependencies(roots []catalog.Dependency, isSelected func(catalog.Dependency) bool) {
-	// The search marks all that roots lead to, since no entry has the ID 0.
-	isReachable := map[uint32]bool{}
-	s.reachesEntry(&catalog.Object{Dependencies: roots}, 0, isReachable)
+	isReachable := s.findReachableIDs(roots)
 	for _, view := range s.schema.ListObjects(catalog.KindView) {
 		if !isReachable[view.ID] {
 			continue

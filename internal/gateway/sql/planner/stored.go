@@ -186,12 +186,12 @@ func (b *binder) bindView(s *scope, view *catalog.Object) (*source, error) {
 	}(b.catalog, b.stored, b.options.Literals, b.hasLegacySyntax)
 	// No stored value depends on a view, so its functions follow the rules of the statement, and can use the same indexes.
 	b.hasLegacySyntax = !view.View.IsRevised
-	sessionCatalog := b.getSessionCatalog()
+	sessionCatalog, isInspected := b.getSessionCatalog(), b.stored != nil && (b.stored.isInspected || b.stored.isBeingDefined)
 	b.catalog = new(*b.catalog)
 	b.catalog.SearchPath = view.View.SearchPath
 	// The locations in the view's tree are not those of the statement's literals.
 	b.options.Literals = nil
-	b.stored = &storedText{dependencies: view.Dependencies, sessionCatalog: sessionCatalog, isInspected: b.stored != nil && b.stored.isInspected}
+	b.stored = &storedText{dependencies: view.Dependencies, sessionCatalog: sessionCatalog, isInspected: isInspected}
 	if !b.stored.isInspected {
 		b.stored.owner = b.catalog.NewPrincipal(view.GetOwnerID())
 	}
@@ -246,7 +246,9 @@ func defineView(ctx *expr.Context, schema *catalog.Catalog, query *pg.Node, colu
 	}
 	if err == nil {
 		// A view that cannot be read from its stored form must not be created.
-		_, err = newBinder(schema, b.options).bindView(newScope(nil), &catalog.Object{View: view, Dependencies: b.stored.dependencies})
+		reader := newBinder(schema, b.options)
+		reader.stored = &storedText{isInspected: true}
+		_, err = reader.bindView(newScope(nil), &catalog.Object{View: view, Dependencies: b.stored.dependencies})
 	}
 	return view, b.stored.dependencies, err
 }

@@ -63,20 +63,24 @@ func (t *Transaction) visitReadTables(statement *planner.Statement, visit func(t
 	schema := t.schema
 	for _, access := range statement.Accesses {
 		if !access.IsOfInsertedRows {
-			visitTables(schema, access.Entry, visit)
+			visitTables(schema, access.Entry, nil, visit)
 		}
 	}
 }
 
-// visitTables visits entry if it is a table, or the tables under it if it is a view.
-func visitTables(schema *catalog.Catalog, entry catalog.Entry, visit func(tableID uint32)) {
+// visitTables visits entry if it is a table, or the tables under it if it is a view that is not in visitedViewIDs, which may be nil.
+func visitTables(schema *catalog.Catalog, entry catalog.Entry, visitedViewIDs map[uint32]bool, visit func(tableID uint32)) {
 	switch entry := entry.(type) {
 	case *catalog.Table:
 		visit(entry.ID)
 	case *catalog.Object:
-		if entry.Kind == catalog.KindView {
+		if entry.Kind == catalog.KindView && !visitedViewIDs[entry.ID] {
+			if visitedViewIDs == nil {
+				visitedViewIDs = map[uint32]bool{}
+			}
+			visitedViewIDs[entry.ID] = true
 			for _, dependency := range entry.Dependencies {
-				visitTables(schema, schema.GetEntry(dependency.ID), visit)
+				visitTables(schema, schema.GetEntry(dependency.ID), visitedViewIDs, visit)
 			}
 		}
 	}
