@@ -35,7 +35,24 @@ func (s *server) runVolumeProbes(ctx context.Context) {
 		defer runs.close()
 		serveProbes(requests, func() bool { return len(s.listBulkConnections()) > 0 }, data.probe, runs.probe)
 	}()
-	requestProbes(ctx, requests, s.host.SetDataBlocked)
+	setBlocked := s.host.SetDataBlocked
+	// Simulated stores share one process, whose reads happen outside their clock.
+	if s.config.Network == nil {
+		setBlocked = includeBlockedReads(setBlocked)
+	}
+	requestProbes(ctx, requests, setBlocked)
+}
+
+// includeBlockedReads adds to the verdict of each interval the reads of rows, since a fault may affect only some files.
+func includeBlockedReads(setBlocked func(bool)) func(bool) {
+	var monitor device.ReadMonitor
+	return func(isProbeBlocked bool) {
+		intervalCount := monitor.Poll()
+		if intervalCount == blockedIntervalCount {
+			slog.Warn("a read of a file in data/ does not return", "duration", blockedIntervalCount*probeInterval)
+		}
+		setBlocked(isProbeBlocked || intervalCount >= blockedIntervalCount)
+	}
 }
 
 // serveProbes runs one probe for each request, so that their durations do not add up.

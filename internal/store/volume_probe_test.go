@@ -8,7 +8,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/store/device"
 )
 
 func TestOnlyAProbeThatDoesNotReturnCountsAsBlocked(t *testing.T) {
@@ -35,6 +38,21 @@ func TestOnlyAProbeThatDoesNotReturnCountsAsBlocked(t *testing.T) {
 			require.False(t, isBlocked.Load(), probeDuration)
 		})
 	}
+}
+
+func TestBlockedReadCountsAlthoughProbesReturn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isBlocked atomic.Bool
+		go requestProbes(t.Context(), make(chan struct{}, 1000), includeBlockedReads(isBlocked.Store))
+		read := device.BeginRead()
+		time.Sleep(6 * time.Second)
+		assert.False(t, isBlocked.Load())
+		time.Sleep(6 * time.Second)
+		assert.True(t, isBlocked.Load())
+		read.End()
+		time.Sleep(2 * time.Second)
+		assert.False(t, isBlocked.Load())
+	})
 }
 
 func TestSlowProbesOfTwoVolumesAreTimedApart(t *testing.T) {

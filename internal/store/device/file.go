@@ -69,6 +69,7 @@ func (f *File) readUnaligned(buffer []byte, offset int64) (int, error) {
 func (f *File) readCounted(buffer []byte, offset int64) (int, error) {
 	blockingReads.Inc()
 	readBytes.Add(float64(len(buffer)))
+	defer BeginRead().End()
 	return f.reader.ReadAt(buffer, offset)
 }
 

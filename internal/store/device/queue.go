@@ -32,6 +32,7 @@ type Read struct {
 	Err error
 
 	batch   *Batch
+	pending PendingRead
 	mayWait bool
 	// isNotifying makes the completion wake the collector, which then takes the earlier ones too.
 	isNotifying bool
@@ -209,7 +210,7 @@ func (q *Queue) takeReadsLocked(reads []*Read, list *batchList, depthLimit int) 
 			break
 		}
 		q.addDepthLocked(batch, read.getDepth())
-		read.batch = batch
+		read.batch, read.pending = batch, BeginRead()
 		reads = append(reads, read)
 		batch.startedCount++
 		if batch.startedCount == len(batch.Reads) {
@@ -262,6 +263,7 @@ func (q *Queue) completeReads(reads []*Read) {
 	q.mutex.Lock()
 	for _, read := range reads {
 		q.addDepthLocked(read.batch, -read.getDepth())
+		read.pending.End()
 		read.batch.completedCount++
 		if read.batch.completedCount == len(read.batch.Reads) {
 			completed = append(completed, read.batch)

@@ -79,6 +79,7 @@ type tableFile struct {
 }
 
 func (f *tableFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	defer device.BeginRead().End()
 	byteCount, err := f.File.ReadAt(buffer, offset)
 	if byteCount < len(buffer) && isUnreadable(err) {
 		err = f.damaged.markUnreadable(f.path, err)

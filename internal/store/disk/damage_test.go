@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/store/device"
 )
 
 const damageRecordCount = 300
@@ -161,6 +163,24 @@ func injectReadErrors(path string) vfs.FS {
 		}
 		return syscall.EIO
 	}))
+}
+
+func TestReadOfATableIsMonitored(t *testing.T) {
+	f := newDamageFixture(t)
+	var monitor device.ReadMonitor
+	pollCount := 0
+	file, err := (&damagedTables{}).openTable(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error {
+		for range 3 {
+			pollCount = monitor.Poll()
+		}
+		return nil
+	})), f.tablePath, nil)
+	require.NoError(t, err)
+	defer file.Close()
+	require.Zero(t, pollCount)
+	_, err = file.ReadAt(make([]byte, 1), 0)
+	require.NoError(t, err)
+	require.Equal(t, 2, pollCount)
 }
 
 func TestScrubFindsRemovedTable(t *testing.T) {
