@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ordex.invalid/ordex.git/internal/base/machine"
+	"ordex.invalid/ordex.git/internal/base/malloc"
 	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
@@ -27,7 +28,6 @@ func (s *server) adaptPageCacheCapacity(ctx context.Context) {
 		capacityBytes = min(max(size/machine.HugePageBytes*machine.HugePageBytes, minBytes), maxBytes)
 		s.caches.PageCache.SetCapacity(capacityBytes)
 	}
-	getHeadroomBytes := func() int64 { return s.memory.limitBytes - machine.GetResidentBytes() }
 
 	// Collections are frequent when the heap outgrows its share, and cost an idle store no wake-up.
 	collections := make(chan struct{}, 1)
@@ -39,20 +39,34 @@ func (s *server) adaptPageCacheCapacity(ctx context.Context) {
 			return
 		case <-collections:
 		}
-		for capacityBytes > minBytes && getHeadroomBytes() < minHeadroomBytes {
+		for capacityBytes > minBytes && s.getMemoryHeadroomBytes() < minHeadroomBytes {
 			setCapacity(capacityBytes - capacityStepBytes)
 			growthTime = time.Now().Add(capacityGrowthDelay)
 		}
 		s.isPageCacheMinimal.Store(capacityBytes == minBytes)
-		s.isMemoryScarce.Store(getHeadroomBytes() < minHeadroomBytes)
+		s.updateMemoryScarcity(s.getMemoryHeadroomBytes())
 		switch {
 		case capacityBytes == maxBytes:
-		case getHeadroomBytes() < minHeadroomBytes+capacityStepBytes:
+		case s.getMemoryHeadroomBytes() < minHeadroomBytes+capacityStepBytes:
 			growthTime = time.Now().Add(capacityGrowthDelay)
 		case time.Now().After(growthTime):
 			setCapacity(capacityBytes + capacityStepBytes)
 			growthTime = time.Now().Add(capacityGrowthDelay)
 		}
+	}
+}
+
+func (s *server) getMemoryHeadroomBytes() int64 {
+	return s.memory.limitBytes - machine.GetResidentBytes()
+}
+
+// updateMemoryScarcity ends a scarcity only a step above where it begins, or each collection would admit another burst of writes.
+func (s *server) updateMemoryScarcity(headroomBytes int64) {
+	isScarce := headroomBytes < minHeadroomBytes || s.isMemoryScarce.Load() && headroomBytes < minHeadroomBytes+capacityStepBytes
+	s.isMemoryScarce.Store(isScarce)
+	if isScarce {
+		// Pebble evicts blocks for further memtables, which are mapped apart, so the blocks' pages would stay resident.
+		malloc.ReleaseFreeMemory()
 	}
 }
 

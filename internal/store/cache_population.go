@@ -17,19 +17,17 @@ const (
 // populatePageCache takes the page faults of the cache while the store is idle, once it has more data than the
 // cache holds. In a virtual machine each costs as much as three device reads (journal/device-reads.md).
 func (s *server) populatePageCache(ctx context.Context) {
-	pages := machine.ListHugePages(s.caches.PageCache.GetMapping())
-	cacheBytes, previousBytes := int64(len(pages))*machine.HugePageBytes, int64(0)
+	var previousBytes int64
 	isIdle := func() bool { return !s.db.HasReadWithin(populationIdleTime) }
-	for len(pages) > 0 && wait.SleepAligned(ctx, populationIdleTime) == nil {
+	for wait.SleepAligned(ctx, populationIdleTime) == nil {
 		if !isIdle() {
 			continue
 		}
 		fileBytes := s.files.GetUsage().DiskBytes
-		isNeeded := fileBytes > cacheBytes && fileBytes == previousBytes
+		isNeeded := fileBytes > s.memory.pageCacheBytes && fileBytes == previousBytes
 		previousBytes = fileBytes
-		for isNeeded && len(pages) > 0 && isIdle() && wait.Sleep(ctx, populationPause) == nil {
-			machine.PopulateHugePage(pages[0])
-			pages = pages[1:]
+		for isNeeded && isIdle() && s.getMemoryHeadroomBytes() >= minHeadroomBytes+machine.HugePageBytes && wait.Sleep(ctx, populationPause) == nil {
+			isNeeded = s.caches.PageCache.PopulateNextPage()
 		}
 	}
 }

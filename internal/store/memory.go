@@ -16,6 +16,8 @@ import (
 
 const (
 	minMemoryLimitBytes = 128 << 20
+	// Below smallLimitBytes, the page cache is too small to make space for both a burst of the heap and further memtables.
+	smallLimitBytes = 192 << 20
 	// defaultLimitPercent of the machine's memory leaves the rest for the kernel's sockets and file buffers.
 	defaultLimitPercent = 80
 	// unmanagedBytes is set aside for the binary and the allocator of Pebble.

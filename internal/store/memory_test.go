@@ -43,3 +43,13 @@ func TestGarbageGetsOnlyTheMemoryThatIsLeft(t *testing.T) {
 	require.EqualValues(t, 145*mebibyte, plan.chooseRuntimeLimit(usage, 300*mebibyte, true))
 	require.Equal(t, plan.getRuntimeBytes(), plan.chooseRuntimeLimit(runtimeUsage{liveBytes: mebibyte}, 300*mebibyte, true))
 }
+
+func TestScarcityOfMemoryOutlastsASmallRecovery(t *testing.T) {
+	s := &server{}
+	var actual []bool
+	for _, headroomMiB := range []int64{20, 15, 20, 24, 20} {
+		s.updateMemoryScarcity(headroomMiB << 20)
+		actual = append(actual, s.isMemoryScarce.Load())
+	}
+	require.Equal(t, []bool{false, true, true, false, false}, actual)
+}

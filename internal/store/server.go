@@ -83,7 +83,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	// Opening the database also locks the directory against a second process.
 	s.db, err = disk.Open(disk.Config{
 		Directory: filepath.Join(config.DataDirectory, databaseDirectory), CacheBytes: s.memory.blockCacheBytes,
-		Space: s.space,
+		Space: s.space, BoundsMemtables: s.memory.limitBytes < smallLimitBytes,
 	})
 	if err != nil {
 		return err

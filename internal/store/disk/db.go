@@ -55,6 +55,8 @@ type Config struct {
 	Directory string
 	// CacheBytes is the size of the block cache. Each memtable has half of it, within 1 to 64 MiB.
 	CacheBytes int64
+	// BoundsMemtables stops writes once the queued memtables take GetMemtableReserve. Otherwise they may take twice that.
+	BoundsMemtables bool
 	// FS replaces the operating system's file system in tests.
 	FS vfs.FS
 }
@@ -191,6 +193,9 @@ func (db *DB) buildOptions(config Config) *pebble.Options {
 	if config.Space != nil {
 		db.getDiskUsage = config.Space.Get
 		db.scaleToDisk(options, config.Space.Get())
+	}
+	if config.BoundsMemtables {
+		options.MemTableStopWritesThreshold = min(options.MemTableStopWritesThreshold, int(2*uint64(memtableBytes)/options.MemTableSize))
 	}
 	return options
 }

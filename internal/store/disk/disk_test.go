@@ -237,3 +237,11 @@ func TestCorruptBlockDamagesOnlyItsGroup(t *testing.T) {
 	require.Equal(t, []uint32{testSpace.GroupID}, slices.Collect(maps.Keys(db.ListDamage())))
 	require.NoError(t, db.Close())
 }
+
+func TestBoundedMemtablesStayWithinTheirReserve(t *testing.T) {
+	const cacheBytes = 8 << 20
+	for boundsMemtables, expectedBytes := range map[bool]int64{true: GetMemtableReserve(cacheBytes), false: 2 * GetMemtableReserve(cacheBytes)} {
+		options := (&DB{}).buildOptions(Config{CacheBytes: cacheBytes, BoundsMemtables: boundsMemtables})
+		require.EqualValues(t, expectedBytes, options.MemTableStopWritesThreshold*int(options.MemTableSize))
+	}
+}

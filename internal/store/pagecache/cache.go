@@ -76,6 +76,9 @@ type Cache struct {
 	memory []byte
 	// The first frameCount frames are in use. No frame at or above frameLimit is taken.
 	frameCount, frameLimit atomic.Uint32
+	// capacityMutex orders changes of frameLimit with population, and guards populatedPageCount.
+	capacityMutex      sync.Mutex
+	populatedPageCount int
 	// growth is nil if there are several cores or the cache is small.
 	growth *growthPacer
 }
@@ -105,9 +108,6 @@ func New(size int64) (*Cache, error) {
 func (c *Cache) Close() error {
 	return errors.Join(machine.UnmapMemory(c.memory), machine.UnmapMemory(c.setMemory))
 }
-
-// GetMapping returns the memory of the units, which the caller must not modify.
-func (c *Cache) GetMapping() []byte { return c.memory }
 
 // GetUsedBytes returns the size of the cached units.
 func (c *Cache) GetUsedBytes() int64 { return int64(c.frameCount.Load()) * segment.UnitSize }

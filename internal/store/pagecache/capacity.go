@@ -6,8 +6,10 @@ import (
 )
 
 // SetCapacity limits the cache to size bytes, or to its initial size if that is less. It evicts the units of the frames
-// beyond that, and returns their memory to the operating system. Calls must not overlap.
+// beyond that, and returns their memory to the operating system.
 func (c *Cache) SetCapacity(size int64) {
+	c.capacityMutex.Lock()
+	defer c.capacityMutex.Unlock()
 	frameLimit := uint32(min(size, int64(len(c.memory))) / segment.UnitSize)
 	c.frameLimit.Store(frameLimit)
 	// A frame is taken under the lock of its set, so this also finds those that were taken under the previous limit.
@@ -18,6 +20,20 @@ func (c *Cache) SetCapacity(size int64) {
 		c.frameCount.Store(frameLimit)
 	}
 	machine.ReleaseMemory(c.memory[int(frameLimit)*segment.UnitSize:])
+}
+
+// PopulateNextPage makes one more huge page resident, and reports whether the capacity included one. It populates each
+// page once, so memory that the cache has had to return is taken again only for units.
+func (c *Cache) PopulateNextPage() bool {
+	c.capacityMutex.Lock()
+	defer c.capacityMutex.Unlock()
+	pages := machine.ListHugePages(c.memory[:int(c.frameLimit.Load())*segment.UnitSize])
+	if c.populatedPageCount >= len(pages) {
+		return false
+	}
+	machine.PopulateHugePage(pages[c.populatedPageCount])
+	c.populatedPageCount++
+	return true
 }
 
 func (c *Cache) takeFrame() (frame uint32, isTaken bool) {

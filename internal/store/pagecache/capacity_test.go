@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/data/segment"
 )
 
@@ -47,4 +48,19 @@ func TestReadsReturnTheirUnitsWhileCapacityChanges(t *testing.T) {
 		})
 	}
 	workers.Wait()
+}
+
+func TestPopulationStaysWithinTheCapacity(t *testing.T) {
+	cache, err := New(10 * machine.HugePageBytes)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, cache.Close()) }()
+	pageCount := 0
+	for _, capacityPageCount := range []int{1, 4, 10} {
+		cache.SetCapacity(int64(capacityPageCount) * machine.HugePageBytes)
+		for cache.PopulateNextPage() {
+			pageCount++
+		}
+		// A mapping that is not aligned holds one huge page less.
+		require.Contains(t, []int{capacityPageCount - 1, capacityPageCount}, pageCount)
+	}
 }

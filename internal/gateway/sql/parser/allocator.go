@@ -13,18 +13,13 @@ static void limitRetainedMemory(void) {
 	mallopt(M_TRIM_THRESHOLD, 1 << 20);
 #endif
 }
-
-static void releaseFreeMemory(void) {
-#ifdef __GLIBC__
-	malloc_trim(0);
-#endif
-}
 */
 import "C"
 
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"ordex.invalid/ordex.git/internal/base/malloc"
 	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
@@ -46,7 +41,7 @@ func parseInC(text string, tokenCount int) (tree *pg.ParseResult, err error) {
 		return nil, err
 	}
 	if tokenCount >= minTrimmedTokenCount {
-		C.releaseFreeMemory()
+		malloc.ReleaseFreeMemory()
 	}
 	if err != nil {
 		return nil, convertError(text, err)
