@@ -1,8 +1,10 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"math"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -30,16 +32,20 @@ type pin struct {
 	receivedAt           time.Time
 	conn                 *transport.Conn
 	unreachableAddresses []string
+	registrationID       uint64
 }
 
 func newGatewayTracker(now time.Time) *gatewayTracker {
 	return &gatewayTracker{startedAt: now, pins: map[uint64]pin{}}
 }
 
-func (t *gatewayTracker) record(request *metapb.PinRequest, conn *transport.Conn, now time.Time) {
+func (t *gatewayTracker) record(request *metapb.PinRequest, conn *transport.Conn, now time.Time) (registrationID uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.pins[request.GatewayId] = pin{max(request.OldestSnapshot, t.pins[request.GatewayId].oldestSnapshot), now, conn, request.UnreachableAddresses}
+	last := t.pins[request.GatewayId]
+	registrationID = cmp.Or(last.registrationID, rand.Uint64())
+	t.pins[request.GatewayId] = pin{max(request.OldestSnapshot, last.oldestSnapshot), now, conn, request.UnreachableAddresses, registrationID}
+	return registrationID
 }
 
 func (t *gatewayTracker) getPin(gatewayID uint64) pin {
@@ -110,8 +116,8 @@ func (t *gatewayTracker) hasExited(gatewayID uint64, now time.Time) bool {
 
 func (s *server) handlePin(encoded []byte, responder transport.Responder) {
 	handle := newLeaderHandler(s, func(l *leader, _ context.Context, request *metapb.PinRequest) (*metapb.PinReply, error) {
-		l.gateways.record(request, responder.Conn(), time.Now())
-		return &metapb.PinReply{ClusterVersion: uint32(l.node.GetClusterVersion()), Hints: l.buildHints()}, nil
+		registrationID := l.gateways.record(request, responder.Conn(), time.Now())
+		return &metapb.PinReply{ClusterVersion: uint32(l.node.GetClusterVersion()), Hints: l.buildHints(), RegistrationId: registrationID}, nil
 	})
 	responder.Reply(handle(context.Background(), encoded))
 }

@@ -36,12 +36,19 @@ const (
 	unpinTimeout = 500 * time.Millisecond
 )
 
+// registration is the result of the last successful heartbeat.
+type registration struct {
+	id       uint64
+	sendTime time.Time
+}
+
 // Mirror is a gateway's copy of the routing state. It takes snapshots, pins them in meta, and sends
 // the heartbeats that keep the gateway's transactions from counting as abandoned.
 type Mirror struct {
 	client            *Client
 	gatewayID         uint64
 	lastTransactionID atomic.Uint64
+	registration      atomic.Pointer[registration]
 	snapshots         *snapshotBatcher
 
 	cancel  context.CancelFunc
@@ -116,10 +123,27 @@ func (m *Mirror) SendDeferred(minAge time.Duration) {
 	m.snapshots.sendDeferred(monotonic.Now() - minAge)
 }
 
+// GetRegistrationID returns an argument for HasStayedRegistered.
+func (m *Mirror) GetRegistrationID() uint64 { return m.registration.Load().id }
+
+// HasStayedRegistered reports whether every list of sessions since GetRegistrationID gave registrationID has accounted for this gateway.
+func (m *Mirror) HasStayedRegistered(ctx context.Context, registrationID uint64, timeout time.Duration) (hasStayed bool, err error) {
+	// A new leader relays no list for this long.
+	if time.Since(m.registration.Load().sendTime) >= 2*metapb.HeartbeatInterval {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		err = m.sendPin(ctx, m.snapshots.getOldestPin())
+	}
+	return m.GetRegistrationID() == registrationID, err
+}
+
 func (m *Mirror) sendPin(ctx context.Context, oldestSnapshot uint64) error {
 	request := &metapb.PinRequest{GatewayId: m.gatewayID, OldestSnapshot: oldestSnapshot, UnreachableAddresses: m.client.node.ListUnreachable()}
-	reply := &metapb.PinReply{}
+	reply, sendTime := &metapb.PinReply{}, time.Now()
 	err := m.client.callProto(ctx, metapb.MethodPin, backgroundProbeDelay, request, reply)
+	if err == nil {
+		m.registration.Store(&registration{reply.RegistrationId, sendTime})
+	}
 	m.client.leaders.followHints(reply.Hints)
 	// The connection to meta may be older than the cluster, so its handshake is not enough.
 	m.client.node.RaiseClusterVersion(version.Cluster(reply.ClusterVersion))

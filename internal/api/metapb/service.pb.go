@@ -451,6 +451,8 @@ type PinReply struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	ClusterVersion uint32                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Hints          *LeaderHints           `protobuf:"bytes,2,opt,name=hints,proto3" json:"hints,omitempty"`
+	// registration_id changes if the leader did not know the gateway, whose sessions were then in no list.
+	RegistrationId uint64 `protobuf:"fixed64,3,opt,name=registration_id,json=registrationId,proto3" json:"registration_id,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -497,6 +499,13 @@ func (x *PinReply) GetHints() *LeaderHints {
 		return x.Hints
 	}
 	return nil
+}
+
+func (x *PinReply) GetRegistrationId() uint64 {
+	if x != nil {
+		return x.RegistrationId
+	}
+	return 0
 }
 
 // LeaderHints helps a client whose calls succeed to find the next leader.
@@ -1796,10 +1805,11 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"gateway_id\x18\x01 \x01(\x04R\tgatewayId\x12'\n" +
 	"\x0foldest_snapshot\x18\x02 \x01(\x04R\x0eoldestSnapshot\x123\n" +
 	"\x15unreachable_addresses\x18\n" +
-	" \x03(\tR\x14unreachableAddresses\"b\n" +
+	" \x03(\tR\x14unreachableAddresses\"\x8b\x01\n" +
 	"\bPinReply\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12-\n" +
-	"\x05hints\x18\x02 \x01(\v2\x17.ordex.meta.LeaderHintsR\x05hints\"W\n" +
+	"\x05hints\x18\x02 \x01(\v2\x17.ordex.meta.LeaderHintsR\x05hints\x12'\n" +
+	"\x0fregistration_id\x18\x03 \x01(\x06R\x0eregistrationId\"W\n" +
 	"\vLeaderHints\x12)\n" +
 	"\x10member_addresses\x18\x01 \x03(\tR\x0fmemberAddresses\x12\x1d\n" +
 	"\n" +

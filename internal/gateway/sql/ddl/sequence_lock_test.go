@@ -3,7 +3,11 @@ package ddl_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
+	"ordex.invalid/ordex.git/internal/tools/cluster"
 )
 
 const (
@@ -49,6 +53,26 @@ func TestSetvalAfterRestartFailsBesidePausedGateway(t *testing.T) {
 	defer c.Gateways[1].Resume()
 	migrator.MustRun(beginRestart)
 	migrator.Expect(assignMaximum, "ERROR 40001")
+}
+
+func TestUserOfForgottenGatewayFailsAfterRestartOfItsSequence(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{MetaCount: 1, GatewayCount: 2})
+	migrator, inserter, unrelated := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1]), sqltest.Connect(t, c.DSNs[1])
+	migrator.MustRun(createSerialItems + "; CREATE TABLE orders (id serial)")
+	inserter.MustRun("BEGIN; SELECT nextval('items_id_seq')")
+	unrelated.MustRun("BEGIN; SELECT nextval('orders_id_seq')")
+	c.Gateways[1].Pause()
+	require.NoError(t, c.Gateways[1].WaitUntilPaused(t.Context()))
+	// The new leader never hears of the paused gateway.
+	c.Metas[0].Kill()
+	require.NoError(t, c.Metas[0].Start())
+	migrator.WaitUntil("SELECT count(*) FROM items", "1")
+	migrator.MustRun("BEGIN; ALTER SEQUENCE items_id_seq RESTART; " + assignMaximum + "; COMMIT")
+	c.Gateways[1].Resume()
+	inserter.MustRun("INSERT INTO items VALUES (2)")
+	inserter.Expect("COMMIT", "ERROR 40001")
+	unrelated.MustRun("INSERT INTO orders VALUES (1); COMMIT")
 }
 
 func TestSetvalAfterRestartFindsUserAmongManySessions(t *testing.T) {

@@ -7,9 +7,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/kv/route"
+	"ordex.invalid/ordex.git/internal/gateway/sql/sequence"
 )
 
 const (
@@ -69,7 +75,46 @@ func (s *sharedIDs) truncate(count int) {
 func (t *Transaction) ListUsedSequenceIDs() []uint32 { return t.usedSequenceIDs.list() }
 
 // RecordSequenceUse implements sequence.LockWaiter.
-func (t *Transaction) RecordSequenceUse(id uint32) { t.usedSequenceIDs.add(id) }
+func (t *Transaction) RecordSequenceUse(id uint32) {
+	if mirror := t.services.Client.Mirror; len(t.ListUsedSequenceIDs()) == 0 {
+		t.firstSequenceUse = sequenceUse{mirror.GetRegistrationID(), mirror.GetLatestView().Catalog}
+	}
+	t.usedSequenceIDs.add(id)
+}
+
+// sequenceUse is the state of the gateway when a transaction took a value.
+type sequenceUse struct {
+	registrationID uint64
+	catalog        *kv.Catalog
+}
+
+// checkUsedSequences precedes the commit. If meta has not always known the gateway, another transaction may have changed a sequence without
+// waiting for this one.
+func (t *Transaction) checkUsedSequences(ctx context.Context) error {
+	if t.writes == nil || len(t.ListUsedSequenceIDs()) == 0 {
+		return nil
+	}
+	client := t.services.Client
+	if hasStayed, err := client.Mirror.HasStayedRegistered(ctx, t.firstSequenceUse.registrationID, client.UnavailableTimeout); hasStayed || err != nil {
+		return route.ConvertMetaError(ctx, err)
+	}
+	if _, err := client.RefreshView(ctx); err != nil {
+		return err
+	}
+	latest := client.Mirror.GetLatestView().Catalog
+	previous, previousError := t.services.Schemas.DecodeCatalog(t.firstSequenceUse.catalog)
+	current, err := t.services.Schemas.DecodeCatalog(latest)
+	if err := cmp.Or(previousError, err); err != nil {
+		return err
+	}
+	for _, id := range t.ListUsedSequenceIDs() {
+		before, now, fence := previous.GetObject(id), current.GetObject(id), latest.GetTable(sequence.GetFenceEntryID(id)).GetWriteFence()
+		if now != nil && (fence != nil && fence.TransactionId != t.GetID() || before != nil && sequence.CompareVersions(before.Sequence, now.Sequence) != 0) {
+			return sqlerror.Newf(pgerrcode.SerializationFailure, `sequence "%s" was changed by a concurrent transaction`, now.Name)
+		}
+	}
+	return nil
+}
 
 // RemoveLastSequenceUse implements sequence.LockWaiter.
 func (t *Transaction) RemoveLastSequenceUse() {

@@ -110,6 +110,7 @@ type Transaction struct {
 	// usedSequenceIDs has the sequences that have given values to the transaction. writtenTableIDs has tables whose change by
 	// another transaction keeps it from committing those values. The activity listing reads both.
 	usedSequenceIDs, writtenTableIDs sharedIDs
+	firstSequenceUse                 sequenceUse
 	// lockedTableIDs has the tables that the transaction has used with ChangesRows.
 	lockedTableIDs []uint32
 	updatePauses   []updatePause

@@ -139,6 +139,9 @@ func (t *Transaction) CommitChanges(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := t.checkUsedSequences(ctx); err != nil {
+		return err
+	}
 	if t.schemaChanges != nil {
 		if err := t.schemaChanges.PrepareCommit(); err != nil {
 			return err
