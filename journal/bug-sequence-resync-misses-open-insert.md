@@ -6,4 +6,4 @@
 - **Fix:** The change records whether any user remains once it has the lock. If so, a `setval` whose query reads a table waits for them all, and runs again. It was skipped if the transaction had locked the sequence's table, which [missed some users](bug-sequence-resync-with-table-change-misses-open-user.md).
 - **Test:** `TestSetvalAfterRestartFollowsOpenUsers`.
 - **Cost:** One more listing of the sessions for `ALTER SEQUENCE` in a larger transaction. Such a `setval` gives 40001 after 5 s or `lock_timeout`, at `REPEATABLE READ`, and where its query cannot run again.
-- **Remains:** The listing misses the users on a gateway of d01c3c0. A maximum that an earlier statement has read is not checked.
+- **Remains:** The listing misses the users on a gateway of d01c3c0.

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -22,6 +23,8 @@ type sequenceLock struct {
 	fenceTime time.Time
 	// A snapshot from usersEndTimestamp on has the writes of all transactions that took values before the lock. It is 0 while some may be open.
 	usersEndTimestamp uint64
+	// earlierRead has the tables with values of the sequence that finished queries have read since the lock, and the first of their snapshots.
+	earlierRead *QueryRead
 }
 
 func (t *Transaction) findSequenceLock(id uint32) *sequenceLock {
@@ -97,6 +100,27 @@ func (t *Transaction) stopSequence(ctx context.Context, id uint32, waitsForUsers
 	return true, err
 }
 
+// RecordFinishedRead follows a query that has written no row. The client may pass its result to the setval of a locked sequence.
+func (t *Transaction) RecordFinishedRead(read *QueryRead) {
+	for _, lock := range t.sequenceLocks {
+		for _, tableID := range read.TableIDs {
+			table, isTable := t.schema.GetEntry(tableID).(*catalog.Table)
+			if !isTable || !takesValuesOf(table, lock.id) {
+				continue
+			}
+			lock.earlierRead = cmp.Or(lock.earlierRead, &QueryRead{Timestamp: read.Timestamp})
+			if !slices.Contains(lock.earlierRead.TableIDs, tableID) {
+				lock.earlierRead.TableIDs = append(lock.earlierRead.TableIDs, tableID)
+			}
+		}
+	}
+}
+
+func takesValuesOf(table *catalog.Table, sequenceID uint32) bool {
+	return slices.Contains(catalog.ListReferencedIDs(table), sequenceID) ||
+		slices.ContainsFunc(table.ListSequenceObjects(), func(owned *catalog.Object) bool { return owned.ID == sequenceID })
+}
+
 // findEndOfUsers sets lock.usersEndTimestamp if no other transaction with a value of the sequence can still commit.
 func (t *Transaction) findEndOfUsers(ctx context.Context, lock *sequenceLock, waits bool) (err error) {
 	if err := sequence.WaitUntilChangeIsKnown(ctx, lock.fenceTime); err != nil {
@@ -126,9 +150,14 @@ func (t *Transaction) findEndOfUsers(ctx context.Context, lock *sequenceLock, wa
 
 // checkOpenUsers precedes a setval of a locked sequence. If its query reads tables, it must see the rows of all transactions that
 // took values before the lock: they have ended, and did so before its snapshot or without writing those tables.
+// If it reads none, that applies to lock.earlierRead.
 func (t *Transaction) checkOpenUsers(ctx context.Context, target *catalog.Object) error {
-	read, lock := t.host.GetQueryRead(), t.findSequenceLock(target.ID)
-	if read == nil || lock == nil {
+	lock := t.findSequenceLock(target.ID)
+	if lock == nil {
+		return nil
+	}
+	read := cmp.Or(t.host.GetQueryRead(), lock.earlierRead)
+	if read == nil {
 		return nil
 	}
 	if lock.usersEndTimestamp == 0 {
@@ -145,10 +174,13 @@ func (t *Transaction) checkOpenUsers(ctx context.Context, target *catalog.Object
 	callContext, cancel := context.WithTimeout(ctx, t.manager.client.UnavailableTimeout)
 	defer cancel()
 	lastWrite, err := t.manager.client.Meta.GetLastWrite(callContext, &metapb.LastWriteRequest{TableIds: read.TableIDs, Timestamp: lock.usersEndTimestamp})
-	if lastWrite > read.Timestamp {
-		return errors.Join(newConcurrentChangeError(target), ErrOutdatedAssignment)
+	switch {
+	case lastWrite <= read.Timestamp:
+		return route.ConvertMetaError(ctx, err)
+	case read == lock.earlierRead:
+		return newConcurrentChangeError(target)
 	}
-	return route.ConvertMetaError(ctx, err)
+	return errors.Join(newConcurrentChangeError(target), ErrOutdatedAssignment)
 }
 
 // stopAlteredSequence is stopSequence for ALTER SEQUENCE. It first waits for the lock of the table that stores the sequence, whose

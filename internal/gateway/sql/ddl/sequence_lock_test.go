@@ -113,6 +113,21 @@ func TestSetvalAfterRestartFailsOnlyForMissedWrites(t *testing.T) {
 	}
 }
 
+func TestSetvalAfterRestartChecksMaximumOfEarlierStatement(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	migrator, inserter := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
+	for ending, expected := range map[string]string{"SELECT 1": "ERROR 40001", "INSERT INTO items VALUES (2); COMMIT": "ERROR 40001", "ROLLBACK": "1"} {
+		migrator.MustRun(createSerialItems)
+		inserter.MustRun("BEGIN; SELECT nextval('items_id_seq')")
+		migrator.MustRun(beginRestart + "; SELECT max(id) FROM items")
+		inserter.MustRun(ending)
+		migrator.Expect("SELECT setval('items_id_seq', 1)", expected)
+		migrator.MustRun("ROLLBACK")
+		inserter.MustRun("ROLLBACK")
+	}
+}
+
 func TestRepeatedSetvalIgnoresRolledBackMigration(t *testing.T) {
 	t.Parallel()
 	c := sqltest.StartCluster(t)

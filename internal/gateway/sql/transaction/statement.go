@@ -50,6 +50,9 @@ func (t *Transaction) EndStatement() {
 	t.ResumeUpdates()
 	t.statement.expectedEntries = expectedEntries{}
 	t.settleWrittenTables()
+	if read := t.statement.queryRead; read != nil && t.schemaChanges != nil && t.writtenRowCount == t.statement.writtenRowCount {
+		t.schemaChanges.RecordFinishedRead(read)
+	}
 	if t.advisoryLocks != nil {
 		t.advisoryLocks.ReleaseUnused()
 	}
