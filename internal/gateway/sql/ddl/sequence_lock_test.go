@@ -51,6 +51,7 @@ func TestSetvalAfterRestartFailsBesidePausedGateway(t *testing.T) {
 	inserter.MustRun("BEGIN; SELECT nextval('items_id_seq')")
 	c.Gateways[1].Pause()
 	defer c.Gateways[1].Resume()
+	require.NoError(t, c.Gateways[1].WaitUntilPaused(t.Context()))
 	migrator.MustRun(beginRestart)
 	migrator.Expect(assignMaximum, "ERROR 40001")
 }
