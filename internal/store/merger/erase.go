@@ -27,7 +27,7 @@ type erasure struct {
 // Erase returns once no file in the list of group holds a row that was deleted or replaced at or before timestamp,
 // or that has left the group, and the delta has no version that old. Symbol tables and the bounds of extents
 // then have nothing of such rows either, and no file has the dropped fields and indexes of request, which may be nil.
-// It waits for the watermark, and for open moves and jobs.
+// It waits for the watermark, and for open moves. The jobs that began before timestamp must have ended by then.
 func Erase(ctx context.Context, engine *mvcc.Engine, group *mvcc.Group, settings Settings, timestamp uint64, request *storepb.EraseRequest) error {
 	e := &erasure{
 		group: group, timestamp: timestamp, fileBytes: newPlanner(engine, settings).buildPlan(time.Now()).FileBytes,
@@ -49,11 +49,11 @@ func Erase(ctx context.Context, engine *mvcc.Engine, group *mvcc.Group, settings
 		e.initialFiles[file] = true
 	}
 	view.Release()
-	err := visitKeys(group, func(key []byte) ([]byte, error) { return e.eraseExtent(ctx, key) })
+	err := e.visitKeys(func(key []byte) ([]byte, error) { return e.eraseExtent(ctx, key) })
 	if err != nil {
 		return err
 	}
-	return visitKeys(group, func(key []byte) ([]byte, error) {
+	return e.visitKeys(func(key []byte) ([]byte, error) {
 		next, isBlocked, err := group.EraseBounds(key)
 		if isBlocked {
 			return key, wait.Sleep(ctx, minPlanInterval)
@@ -63,16 +63,32 @@ func Erase(ctx context.Context, engine *mvcc.Engine, group *mvcc.Group, settings
 }
 
 // visitKeys calls step with the least key, and then with each key that it returns, until that is nil.
-func visitKeys(group *mvcc.Group, step func(key []byte) (next []byte, err error)) error {
+func (e *erasure) visitKeys(step func(key []byte) (next []byte, err error)) error {
 	for start := []byte{}; start != nil; {
-		if _, damage := group.ListDamage(); damage != nil {
+		if _, damage := e.group.ListDamage(); damage != nil {
 			return damage
+		}
+		if end := e.skipLaterIndex(start); end != nil {
+			start = end
+			continue
 		}
 		next, err := step(start)
 		if err != nil && !errors.Is(err, mvcc.ErrMergeCancelled) {
 			return err
 		}
 		start = next
+	}
+	return nil
+}
+
+// skipLaterIndex returns the end of the extent that contains key if it is inside an index of a later job, or else nil.
+// The jobs that can have read erased rows ended before the timestamp, and waiting for all later ones need never end.
+func (e *erasure) skipLaterIndex(key []byte) (end []byte) {
+	view := e.group.AcquireView()
+	defer view.Release()
+	extent := view.Find(key)
+	if view.GCWatermark >= e.timestamp && slices.ContainsFunc(view.ListUnpublishedSpans(), func(span *storepb.Span) bool { return isInside(*extent, span) }) {
+		return extent.End
 	}
 	return nil
 }

@@ -2,8 +2,10 @@ package merger
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -68,4 +70,19 @@ func TestMergeThatWasPlannedBeforeAnErasureRestoresNoBound(t *testing.T) {
 		require.NotContains(t, listBounds(), erasedBound)
 		require.ErrorIs(t, err, mvcc.ErrMergeCancelled)
 	}
+}
+
+func TestEraseWaitsOnlyForJobsThatCanHaveReadErasedRows(t *testing.T) {
+	s := newTestStore(t, 1<<30)
+	s.commit(1, storepb.Put, listIDs(0, 100))
+	s.commit(2, storepb.Put, listIDs(0, 100))
+	s.timestamp++
+	s.apply(mvcc.CommandCollectGarbage, &storepb.CollectGarbageRequest{GcWatermark: s.timestamp, UnpublishedIndexIds: []uint32{2}})
+	erase := func(timestamp uint64, timeout time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		return Erase(ctx, s.engine, s.group, s.settings, timestamp, nil)
+	}
+	require.NoError(t, erase(s.timestamp, 30*time.Second), "the job was still open at the timestamp, so it began later")
+	require.ErrorIs(t, erase(s.timestamp+1, time.Second), context.DeadlineExceeded, "the job may have ended before the timestamp")
 }

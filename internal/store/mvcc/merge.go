@@ -56,10 +56,18 @@ func (v *View) FindUnmergeable(start, end []byte) (first *storepb.Span) {
 	for _, move := range v.state.Moves {
 		consider(findSpanAtOrAfter(move.Move.Spans, start))
 	}
-	for _, indexID := range v.state.UnpublishedIndexIds {
-		consider(&storepb.Span{Start: encoding.AppendIndexID(nil, indexID), End: encoding.AppendIndexID(nil, indexID+1)})
+	for _, span := range v.ListUnpublishedSpans() {
+		consider(span)
 	}
 	return first
+}
+
+// ListUnpublishedSpans returns the spans of the indexes that were not yet published at the GC watermark.
+func (v *View) ListUnpublishedSpans() (spans []*storepb.Span) {
+	for _, indexID := range v.state.UnpublishedIndexIds {
+		spans = append(spans, &storepb.Span{Start: encoding.AppendIndexID(nil, indexID), End: encoding.AppendIndexID(nil, indexID+1)})
+	}
+	return spans
 }
 
 // Merge settles a first part of [start, end) into one file of about fileBytes, and returns the start of the

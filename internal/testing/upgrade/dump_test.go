@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -56,4 +57,16 @@ func TestTableWithUnboundCheckIsRestored(t *testing.T) {
 		target.Expect("TABLE archive", "new")
 		target.Expect("SELECT count(*) FROM pg_constraint WHERE contype = 'c' AND convalidated AND conrelid = 'archive'::regclass", expectedCheckCount)
 	}
+}
+
+func TestBackupThatOldGatewaysCannotLoadIsRefusedAtVersion2(t *testing.T) {
+	c := startLoadedCluster(t)
+	sourceDSN, directory := sqltest.StartCluster(t).DSNs[0], t.TempDir()
+	sqltest.Connect(t, sourceDSN).MustRun("CREATE VIEW user_names AS SELECT current_user")
+	runCommand(t, directory, c.newBinary, "backup", "--dsn", sourceDSN, "--to", directory+"/backup")
+	c.restartInTurn(c.newBinary, c.Gateways[0])
+	output, err := exec.CommandContext(t.Context(), c.newBinary, "restore", "--dsn", c.DSNs[0], "--from", directory+"/backup").CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "requires cluster version 3")
+	sqltest.Connect(t, c.DSNs[1]).Expect("SELECT sum(balance) FROM accounts", "0")
 }

@@ -174,10 +174,10 @@ func TestViewWithUnresolvedLiteralIsLoadedByPostgres(t *testing.T) {
 	t.Parallel()
 	dsn := sqltest.StartCluster(t).DSNs[0]
 	client := sqltest.Connect(t, dsn)
-	// Dump mode creates the views that earlier releases accepted.
-	client.MustRun(`SET ordex.dump_mode = on; CREATE VIEW early AS SELECT 'é', 'early'::regclass::text AS own, 'late'::regclass::text AS later,
+	// A dump of d01c3c0 has such views, and psql loads it without a setting.
+	client.MustRun(`CREATE VIEW early AS SELECT 'é', 'early'::regclass::text AS own, 'late'::regclass::text AS later,
 			'missing'::regclass::text AS missing, cardinality('{late}'::regclass[]), pg_relation_size('missing'), 'state'::regtype::text;
-		CREATE VIEW late AS SELECT 1; RESET ordex.dump_mode`)
+		CREATE VIEW late AS SELECT 1`)
 	postgresDSN := clustertest.StartPostgres(t).DSN
 	runPsql(t, postgresDSN, dumpAndRestore(t, dsn, "DROP VIEW early, late"))
 	for _, target := range []*sqltest.Client{client, sqltest.Connect(t, postgresDSN)} {

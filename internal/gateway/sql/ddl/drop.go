@@ -33,7 +33,8 @@ func (s *statement) dropObjects(node *pg.DropStmt) error {
 }
 
 func (s *statement) dropNamedEntry(before *Transaction, kind catalog.Kind, name *pg.Node, behavior pg.DropBehavior) error {
-	entry, err := before.resolveEntry(kind, name)
+	entry, err := before.findEntry(kind, name)
+	entry, err = requireDroppable(before, entry, err)
 	if err != nil {
 		return err
 	}
@@ -74,7 +75,8 @@ func (s *statement) dropEntry(id uint32) {
 }
 
 func (s *statement) dropIndex(before *Transaction, node *pg.Node) error {
-	table, index, err := before.requireIndex(node)
+	table, index, err := before.findNamedIndex(node)
+	table, err = requireDroppable(before, table, err)
 	if err != nil {
 		return err
 	}

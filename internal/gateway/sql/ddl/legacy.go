@@ -79,8 +79,16 @@ func (t *Transaction) checkChosenVariants() error {
 	return nil
 }
 
-// checkRestoredRules refuses definitions that some nodes may be unable to evaluate.
+// checkRestoredRules refuses definitions that some nodes may be unable to load or evaluate.
 func (m *Manager) checkRestoredRules(restored *restoredCatalog) error {
+	for _, object := range restored.objects {
+		if object.View == nil {
+			continue
+		}
+		if err := m.checkViewVersion(object.View); err != nil {
+			return err
+		}
+	}
 	if m.UsesLegacyRules() && (slices.ContainsFunc(restored.tables, func(table *catalog.Table) bool { return catalog.HasRevisedDefinition(table) }) ||
 		slices.ContainsFunc(restored.objects, func(object *catalog.Object) bool { return catalog.HasRevisedDefinition(object) })) {
 		return sqlerror.Newf(pgerrcode.FeatureNotSupported, "the definitions in the backup require cluster version %d", version.Integrity).

@@ -136,6 +136,16 @@ func requireOwned[E catalog.Entry](t *Transaction, entry E, err error) (E, error
 	return entry, err
 }
 
+// requireDroppable is requireOwned for DROP, which the owner of the entry's schema may also run.
+func requireDroppable[E catalog.Entry](t *Transaction, entry E, err error) (E, error) {
+	if err == nil {
+		if schema := t.schema.GetSchemaOf(entry); schema != nil && t.host.GetPrincipal().CheckOwner(schema) == nil {
+			return entry, t.schema.CheckSchemaUsage(t.host.GetPrincipal(), entry)
+		}
+	}
+	return requireOwned(t, entry, err)
+}
+
 // resolveEntry is findEntry for an entry that the user must own.
 func (t *Transaction) resolveEntry(kind catalog.Kind, node *pg.Node) (catalog.Entry, error) {
 	entry, err := t.findEntry(kind, node)
@@ -212,8 +222,14 @@ func (t *Transaction) findTable(relation *pg.RangeVar, privileges catalog.Privil
 	return table, t.schema.CheckAccess(t.host.GetPrincipal(), table, privileges)
 }
 
-// requireIndex returns the index that node names, and its table.
+// requireIndex returns the index that node names, and its table, which the user must own.
 func (t *Transaction) requireIndex(node *pg.Node) (*catalog.Table, *catalog.Index, error) {
+	table, index, err := t.findNamedIndex(node)
+	table, err = requireOwned(t, table, err)
+	return table, index, err
+}
+
+func (t *Transaction) findNamedIndex(node *pg.Node) (*catalog.Table, *catalog.Index, error) {
 	name, err := convertObjectName(node)
 	if err != nil {
 		return nil, nil, err
@@ -227,6 +243,5 @@ func (t *Transaction) requireIndex(node *pg.Node) (*catalog.Table, *catalog.Inde
 	case index == nil:
 		err = sqlerror.Newf(pgerrcode.UndefinedObject, `index "%s" does not exist`, name.Relname)
 	}
-	table, err = requireOwned(t, table, err)
 	return table, index, err
 }

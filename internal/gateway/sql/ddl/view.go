@@ -13,7 +13,6 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
-	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
@@ -30,7 +29,7 @@ func (s *statement) createView(node *pg.ViewStmt) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(s.checkViewColumns(view), s.checkRelationLiterals(node.Query)); err != nil {
+	if err := s.manager.checkViewColumns(view); err != nil {
 		return err
 	}
 	created, err := s.newObject(catalog.KindView, node.View)
@@ -52,31 +51,24 @@ func (s *statement) createView(node *pg.ViewStmt) error {
 	return nil
 }
 
-// checkViewColumns refuses the types that a gateway of the cluster's version may be unable to load.
-func (s *statement) checkViewColumns(view *catalog.View) error {
+func (m *Manager) checkViewColumns(view *catalog.View) error {
 	for _, column := range view.Columns {
 		if column.Type.Kind == types.KindVoid {
 			return sqlerror.Newf(pgerrcode.InvalidTableDefinition, `column "%s" has pseudo-type void`, column.Name)
 		}
-		if (column.Type.CheckColumnType() != nil || column.Type.IsVector) && s.manager.client.Node.GetClusterVersion() < version.Integrity {
+	}
+	return m.checkViewVersion(view)
+}
+
+// checkViewVersion refuses the types that a gateway of the cluster's version may be unable to load.
+func (m *Manager) checkViewVersion(view *catalog.View) error {
+	for _, column := range view.Columns {
+		if (column.Type.CheckColumnType() != nil || column.Type.IsVector) && m.client.Node.GetClusterVersion() < version.Integrity {
 			return sqlerror.Newf(pgerrcode.FeatureNotSupported, `view column "%s" of type %s requires cluster version %d`, column.Name, column.Type, version.Integrity).
 				WithHint("Cast the column to another type, or run ordex admin upgrade.")
 		}
 	}
 	return nil
-}
-
-// checkRelationLiterals refuses a cast of the name of a missing relation to regclass. A dump of an earlier release may have one.
-func (s *statement) checkRelationLiterals(query *pg.Node) (err error) {
-	syntaxtree.Walk(query, func(node *pg.Node) bool {
-		if literal, typeName := catalog.GetCastLiteral(node); err == nil && typeName == "regclass" && !s.isSettingOn(catalog.DumpModeSetting) &&
-			pgcatalog.IsMissingRelation(s.schema, literal.GetSval().Sval) {
-			err = sqlerror.Newf(pgerrcode.UndefinedTable, `relation "%s" does not exist`, literal.GetSval().Sval).
-				WithHint("To look the name up at each use, cast it to text first. To load an earlier dump, use 'ordex restore', or first set " + catalog.DumpModeSetting + " to on.")
-		}
-		return err == nil
-	})
-	return err
 }
 
 func (s *statement) replaceView(name *pg.RangeVar, view *catalog.View, dependencies []catalog.Dependency) error {

@@ -90,16 +90,6 @@ func (o *Objects) findRelationOID(text string) int64 {
 	return findKey(classNames, name)
 }
 
-// IsMissingRelation reports whether a cast of text to regclass fails, and text cannot name a system relation of PostgreSQL.
-func IsMissingRelation(schema *catalog.Catalog, text string) bool {
-	schemaName, name, _ := catalog.SplitQualifiedName(text)
-	if IsSystemSchema(schemaName) || schemaName == "" && strings.HasPrefix(name, "pg_") || text == "-" {
-		return false
-	}
-	_, err := (&Objects{catalog: schema}).lookUpOID("regclass", types.NewText(text), false)
-	return err != nil
-}
-
 // forOperand returns the objects in which a cast looks up operand.
 func (o *Objects) forOperand(operand expr.Expr) *Objects {
 	if o.LiteralCatalog == nil || operand.Type() != types.Unknown {
