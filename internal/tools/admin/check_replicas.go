@@ -27,7 +27,10 @@ const checkedGroupsPerStore = 2
 func (c *checker) compareAllSpans(ctx context.Context, spans []*storepb.Span) bool {
 	err := repeatCall(ctx, func() error {
 		view, err := c.client.getView(ctx)
-		if err == nil {
+		if err == nil && c.timestamp < view.GCWatermark {
+			// The ranges of an index that was dropped since are gone, and their spans would count as empty.
+			return fmt.Errorf("ranges are unchecked, since the snapshot %d is too old", c.timestamp)
+		} else if err == nil {
 			spans, err = c.compareSpans(ctx, view, spans)
 		}
 		return err

@@ -2,12 +2,14 @@ package admin_test
 
 import (
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"github.com/stretchr/testify/assert"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
@@ -144,4 +146,22 @@ func TestCheckFindsAMissingIndexEntry(t *testing.T) {
 	require.Len(t, report.Problems, 2)
 	require.Contains(t, report.Problems[0], "3999 entries for 4000 rows")
 	require.Contains(t, report.Problems[1], "is missing or wrong")
+}
+
+func TestCheckDoesNotTakeTheRangesOfAnExpiredSnapshotForEmpty(t *testing.T) {
+	f := newFixtureWith(t, cluster.Options{MetaCount: 1, StoreCount: 3, Flags: map[cluster.Role][]string{
+		cluster.RoleMeta: {"--gc-delay=100ms", "--max-snapshot-age=5s"},
+	}})
+	// A group compares its indexes in turn, so some follow the first report of progress.
+	f.execute("CREATE TABLE tags (id int PRIMARY KEY, name text); " + strings.Repeat("CREATE INDEX ON tags (name); ", 20) + "INSERT INTO tags VALUES (1, 'a')")
+	var drop sync.Once
+	report, err := f.Check(t.Context(), "tags", func(string, int, int) {
+		drop.Do(func() {
+			f.execute("DROP TABLE tags")
+			assert.NoError(t, f.Erase(t.Context(), nil))
+		})
+	})
+	require.NoError(t, err)
+	require.Len(t, report.Problems, 1)
+	require.Contains(t, report.Problems[0], "ranges are unchecked")
 }

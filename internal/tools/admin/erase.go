@@ -170,13 +170,21 @@ func (c *Client) eraseOnStores(ctx context.Context, view *feed.View, request *st
 			stores[store] = true
 		}
 	}
+	// A store can wait for ever for a group whose other stores are down, so the first error ends all calls.
+	callCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var mutex sync.Mutex
 	errs := callStores(stores, "rewriting the files of stores", progress, func(store *metapb.Store) error {
 		reply := &storepb.EraseReply{}
-		if err := c.callStore(ctx, view, store, storepb.MethodErase, request, reply); err != nil {
+		if err := c.callStore(callCtx, view, store, storepb.MethodErase, request, reply); err != nil {
+			if callCtx.Err() != nil && ctx.Err() == nil {
+				return nil
+			}
+			cancel()
 			return fmt.Errorf("store %d may still hold deleted rows: %w", store.Id, err)
 		}
 		if !reply.HasIndexIds {
+			cancel()
 			return fmt.Errorf("store %d may still hold deleted rows, since it runs an earlier release: upgrade it, then erase again", store.Id)
 		}
 		mutex.Lock()

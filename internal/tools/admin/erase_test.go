@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -154,4 +155,15 @@ func TestExpiredSnapshotDoesNotReadAnErasedColumn(t *testing.T) {
 	f.execute("ALTER TABLE items DROP COLUMN note")
 	require.NoError(t, f.Erase(t.Context(), nil))
 	reader.Expect("SELECT count(note) FROM items", "ERROR 72000")
+}
+
+func TestEraseFailsWhileAGroupHasNoQuorum(t *testing.T) {
+	f := newFixtureWith(t, cluster.Options{MetaCount: 1, StoreCount: 3, Flags: map[cluster.Role][]string{cluster.RoleMeta: {"--gc-delay=100ms"}}})
+	f.execute("ALTER TABLE items DROP COLUMN note")
+	f.cluster.Stores[0].Kill()
+	f.cluster.Stores[1].Kill()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.ErrorContains(t, f.Erase(ctx, nil), "may still hold deleted rows")
+	require.NoError(t, ctx.Err())
 }

@@ -41,6 +41,13 @@ func (t *Transaction) Rebase(committed *catalog.Catalog) (*catalog.Catalog, erro
 	return t.schema, nil
 }
 
+// SaveBase returns a function that undoes the calls of Rebase since. Rebasing onto the earlier catalog would fail, since it
+// lacks the versions that the transaction's setval calls have committed.
+func (t *Transaction) SaveBase() (restore func()) {
+	schema, baseVersion := t.schema, t.baseVersion
+	return func() { t.schema, t.baseVersion = schema, baseVersion }
+}
+
 // appendEntry appends entry unless it is nil.
 func appendEntry[T interface {
 	*catalog.Table | *catalog.Object

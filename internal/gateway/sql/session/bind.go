@@ -19,6 +19,12 @@ type Binding struct {
 	ParameterFormats, ResultFormats []types.Format
 }
 
+// parameterInput is a parameter as the client sent it.
+type parameterInput struct {
+	data   []byte
+	format types.Format
+}
+
 // Bind creates a portal. It keeps no reference to binding.
 func (s *Session) Bind(binding *Binding) error {
 	prepared, err := s.statements.find(binding.StatementName)
@@ -78,19 +84,38 @@ func (p *portal) bindParameters(binding *Binding) error {
 	p.context.Environment = p.settings.Current.NewEnvironment(p.transaction.GetStartTime())
 	p.parameterTypes = p.prepared.parameterTypes
 	for i, data := range binding.Parameters {
-		value := types.Null
+		value, input := types.Null, parameterInput{format: GetFormat(binding.ParameterFormats, i)}
 		if data != nil {
 			start := len(p.parameterData)
 			p.parameterData = append(p.parameterData, data...)
+			input.data = slices.Clip(p.parameterData[start:])
 			var err error
-			value, err = p.parseParameter(i, GetFormat(binding.ParameterFormats, i), slices.Clip(p.parameterData[start:]))
+			value, err = p.parseParameter(i, input.format, input.data)
 			if err != nil {
 				return addParameterContext(err, i)
 			}
 		}
-		p.context.Parameters = append(p.context.Parameters, value)
+		p.context.Parameters, p.parameterInputs = append(p.context.Parameters, value), append(p.parameterInputs, input)
 	}
 	p.parameterCount = len(binding.Parameters)
+	return nil
+}
+
+// reparseParameters follows a schema change that has given parameters other types since Bind.
+func (p *portal) reparseParameters() (err error) {
+	for i, input := range p.parameterInputs {
+		current, value := p.prepared.parameterTypes[i], &p.context.Parameters[i]
+		if current.IsVersionOf(p.parameterTypes[i]) || value.IsNull() {
+			continue
+		}
+		if input.format != types.TextFormat {
+			return errParameterTypesChanged
+		}
+		p.parameterTypes = slices.Replace(slices.Clone(p.parameterTypes), i, i+1, current)
+		if *value, err = p.parseParameter(i, input.format, input.data); err != nil {
+			return addParameterContext(err, i)
+		}
+	}
 	return nil
 }
 

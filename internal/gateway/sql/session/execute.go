@@ -83,7 +83,8 @@ func (p *portal) start(isLast bool) error {
 		if err == nil {
 			return nil
 		}
-		if !isFirst || p.isFinal || attemptCount == maxAttemptCount || !sqlerror.HasCode(err, pgerrcode.SerializationFailure) {
+		isRetryable := sqlerror.HasCode(err, pgerrcode.SerializationFailure) && !errors.Is(err, errParameterTypesChanged)
+		if !isFirst || p.isFinal || attemptCount == maxAttemptCount || !isRetryable {
 			return err
 		}
 		retryCount.Inc()
@@ -184,6 +185,11 @@ func (p *portal) getExecutablePlan(prepared *preparedStatement) (*cachedPlan, er
 		return nil, sqlerror.Newf(pgerrcode.UndefinedParameter, "there is no parameter $%d", len(plan.ParameterTypes))
 	}
 	p.context.Parameters = p.context.Parameters[:len(plan.ParameterTypes)]
+	if prepared == p.prepared {
+		if err := p.reparseParameters(); err != nil {
+			return nil, err
+		}
+	}
 	if err := p.convertEnumParameters(plan.ParameterTypes); err != nil {
 		return nil, err
 	}

@@ -37,6 +37,7 @@ type portal struct {
 	parameterCount int
 	// parameterTypes has the types by which a client's parameters were parsed.
 	parameterTypes  []types.Type
+	parameterInputs []parameterInput
 	parameterData   []byte
 	parameterMemory exec.Reservation
 	resultFormats   []types.Format
@@ -121,8 +122,9 @@ func (p *portal) close() {
 	p.planMemory.release()
 	// Literals point into the text of their statement.
 	clear(p.context.Parameters)
+	clear(p.parameterInputs)
 	if cap(p.parameterData)+cap(p.context.Parameters)*types.DatumSize > maxReusedParameterBytes {
-		p.parameterData, p.context.Parameters = nil, nil
+		p.parameterData, p.parameterInputs, p.context.Parameters = nil, nil, nil
 	}
 }
 

@@ -53,7 +53,7 @@ func (s *portalSet) open(name []byte, prepared *preparedStatement) (*portal, err
 	p.prepared, p.number = prepared, s.lastNumber
 	p.isStarted = false
 	p.context.Parameters, p.parameterCount = p.context.Parameters[:0], 0
-	p.parameterTypes = nil
+	p.parameterTypes, p.parameterInputs = nil, p.parameterInputs[:0]
 	p.parameterData, p.resultFormats = p.parameterData[:0], p.resultFormats[:0]
 	return p, nil
 }

@@ -25,6 +25,8 @@ var errResultTypeChanged = &sqlerror.Error{
 	Code: pgerrcode.FeatureNotSupported, Message: "cached plan must not change result type", Routine: "RevalidateCachedQuery",
 }
 
+var errParameterTypesChanged = sqlerror.New(pgerrcode.SerializationFailure, "a concurrent schema change has changed the types of the statement's parameters")
+
 // preparedStatement is a parsed statement: empty, a query, or a utility statement.
 type preparedStatement struct {
 	// text is the whole query string, to which error positions refer.
@@ -51,6 +53,9 @@ type preparedStatement struct {
 	isWriting       bool
 	isMutation      bool
 	parameterTypes  []types.Type
+	// transactionNumber is that of the transaction which inferred parameterTypes. hasHiddenTypes reports that the client has not seen them.
+	transactionNumber uint64
+	hasHiddenTypes    bool
 	// columns is nil if the statement returns no rows.
 	columns []planner.ResultColumn
 	// predatesUpgrade reports that columns are those of cluster version 2. hasLegacySyntax is set once the cached plan
@@ -151,7 +156,7 @@ func (s *statementSet) describe(prepared *preparedStatement) (err error) {
 	if !prepared.isQuery {
 		prepared.columns, err = s.describeUtility(prepared.utility)
 	}
-	prepared.isDescribed = true
+	prepared.isDescribed, prepared.transactionNumber = true, s.transaction.GetNumber()
 	return err
 }
 
@@ -187,6 +192,14 @@ func (s *statementSet) getPlan(prepared *preparedStatement, memory expr.Memory) 
 		return plan, err
 	}
 	keepsParameterTypes := slices.EqualFunc(plan.ParameterTypes, prepared.parameterTypes, types.Type.IsVersionOf)
+	// PostgreSQL would have kept another transaction from changing them until this one ends. A value of the old type would
+	// miss both the USING expression and the input function of the new type.
+	if !keepsParameterTypes && prepared.transactionNumber == s.transaction.GetNumber() && !s.transaction.HasSchemaChanges() {
+		if !prepared.hasHiddenTypes {
+			return nil, errParameterTypesChanged
+		}
+		keepsParameterTypes = true
+	}
 	if !keepsParameterTypes && !slices.Equal(prepared.declaredTypes, prepared.parameterTypes) {
 		// The client goes on sending the types that were inferred at first, as in PostgreSQL.
 		prepared.declaredTypes = prepared.parameterTypes

@@ -109,7 +109,7 @@ func (s *Session) Prepare(name, text string, declaredTypes []types.Type) error {
 	case len(parsed) == 1:
 		err = prepared.initialize(text, parsed[0])
 	}
-	prepared.declaredTypes = declaredTypes
+	prepared.declaredTypes, prepared.hasHiddenTypes = declaredTypes, true
 	if err == nil {
 		err = s.statements.add(name, prepared)
 	}
@@ -122,6 +122,7 @@ func (s *Session) DescribeStatement(name []byte) (Description, error) {
 	if err != nil {
 		return Description{}, err
 	}
+	prepared.hasHiddenTypes = false
 	return Description{ParameterTypes: prepared.parameterTypes, Columns: prepared.columns}, nil
 }
 

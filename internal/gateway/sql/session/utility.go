@@ -182,6 +182,8 @@ func (p *portal) bindArguments(node *pg.ExecuteStmt) (*preparedStatement, error)
 	case len(node.Params) != len(target.parameterTypes):
 		return nil, sqlerror.Newf(pgerrcode.SyntaxError, `wrong number of parameters for prepared statement "%s"`, node.Name)
 	}
+	// The arguments get these types, and cannot be parsed again.
+	target.hasHiddenTypes = false
 	var planned *planner.Statement
 	// Planning brings the types up to date, and selects the variants of functions.
 	if slices.ContainsFunc(target.parameterTypes, func(t types.Type) bool { return t.Kind == types.KindEnum }) ||

@@ -5,7 +5,6 @@ import (
 	"context"
 
 	"ordex.invalid/ordex.git/internal/data/types"
-	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/foreignkey"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
@@ -84,16 +83,15 @@ func (h foreignKeyHost) RunStatement(statement foreignkey.Statement) (rows [][]t
 		h.dropStatementSnapshot()
 	}
 	h.BeginStatement()
-	var detached *kv.Reader
+	var restoreSnapshot func() error
 	if statement.NeedsNewSnapshot && h.HasSnapshot() {
-		detached = h.DetachReader()
-		h.dropSnapshot()
+		restoreSnapshot = h.suspendSnapshot()
 	}
 	h.keyStatement = &statement
 	rows, err = h.portals.RunStatement(statement)
 	h.keyStatement = nil
-	if detached != nil {
-		err = cmp.Or(err, h.restoreSnapshot(detached))
+	if restoreSnapshot != nil {
+		err = cmp.Or(err, restoreSnapshot())
 	}
 	return rows, h.takeKeyChanges(), err
 }
@@ -106,10 +104,19 @@ func (h foreignKeyHost) TakeWriteSavepoint() (undo func() error) {
 	}
 }
 
-// restoreSnapshot returns to the snapshot of a detached reader, and moves the schema changes back onto its catalog.
-func (t *Transaction) restoreSnapshot(detached *kv.Reader) error {
+// suspendSnapshot makes the next read take a new snapshot. restore returns to the current one, and to its catalog.
+func (t *Transaction) suspendSnapshot() (restore func() error) {
+	restoreBase := func() {}
+	if t.schemaChanges != nil {
+		restoreBase = t.schemaChanges.SaveBase()
+	}
+	detached := t.DetachReader()
 	t.dropSnapshot()
-	t.writes.MoveTo(detached)
-	t.reader = detached
-	return t.loadCatalog()
+	return func() error {
+		t.dropSnapshot()
+		t.writes.MoveTo(detached)
+		t.reader = detached
+		restoreBase()
+		return t.loadCatalog()
+	}
 }

@@ -38,8 +38,9 @@ func (t *Transaction) ApplySearchPath(schema *catalog.Catalog) *catalog.Catalog 
 
 // loadCatalog follows each change of snapshot. It fails with 40001 if the transaction has relied on a version of a table
 // or of a foreign key that the new catalog has replaced.
-func (t *Transaction) loadCatalog() (err error) {
-	t.schema, err = t.services.Schemas.LoadCatalog(t.reader.Snapshot())
+func (t *Transaction) loadCatalog() error {
+	committed, err := t.services.Schemas.LoadCatalog(t.reader.Snapshot())
+	t.schema = committed
 	if err == nil && t.writes != nil {
 		err = t.writes.CheckTableVersions()
 	}
@@ -49,7 +50,10 @@ func (t *Transaction) loadCatalog() (err error) {
 	if err == nil && t.keyStatement != nil {
 		err = t.keyStatement.CheckCatalog(t.schema)
 	}
-	if err != nil {
+	if err != nil && committed != nil && t.isSnapshotUsed && !t.MayChangeSnapshot() && t.keyStatement == nil {
+		// ROLLBACK TO must go on at this snapshot. It loads the catalog again.
+		t.schema = committed
+	} else if err != nil {
 		t.dropSnapshot()
 	}
 	return err

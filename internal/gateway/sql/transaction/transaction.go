@@ -75,6 +75,8 @@ type Transaction struct {
 	id atomic.Uint64
 	// startTime is the value of now(), or 0 before the first statement.
 	startTime int64
+	// endedCount counts the session's earlier transactions.
+	endedCount uint64
 	// schema is the catalog of the snapshot, with the transaction's changes. It is nil without a snapshot.
 	schema *catalog.Catalog
 	// isSnapshotUsed reports that a statement has run on a snapshot, and not merely been planned.
@@ -159,6 +161,12 @@ func (t *Transaction) Fail() {
 	}
 }
 
+// GetNumber returns the position of the transaction in its session, from 1.
+func (t *Transaction) GetNumber() uint64 { return t.endedCount + 1 }
+
+// HasSchemaChanges reports whether the transaction has begun a schema change.
+func (t *Transaction) HasSchemaChanges() bool { return t.schemaChanges != nil }
+
 // GetStartTime returns the value of now().
 func (t *Transaction) GetStartTime() int64 {
 	if t.startTime == 0 {
@@ -184,6 +192,7 @@ func (t *Transaction) end(isCommitted bool) {
 	t.rollBackAdvisoryLocks(0)
 	t.settings.EndTransaction(isCommitted)
 	t.startTime, t.savepoints = 0, nil
+	t.endedCount++
 	t.foreignKeys, t.awaitedFences, t.awaitedSequenceFences = foreignkey.Queue{}, nil, nil
 	t.setStatus(StatusIdle)
 }

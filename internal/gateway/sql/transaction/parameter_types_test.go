@@ -1,0 +1,63 @@
+package transaction_test
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const createPayments = `CREATE TYPE state AS ENUM ('held', 'paid');
+	CREATE TABLE payments (id int PRIMARY KEY, paid_at timestamp, state state, amount int); INSERT INTO payments VALUES (1)`
+
+const changePaymentTypes = `ALTER TYPE state RENAME TO old_state; CREATE TYPE state AS ENUM ('paid');
+	ALTER TABLE payments ALTER paid_at TYPE timestamptz USING paid_at AT TIME ZONE 'Europe/Berlin',
+		ALTER state TYPE state USING state::text::state, ALTER amount TYPE bigint USING amount * 100;
+	DROP TYPE old_state`
+
+func TestParametersBesideTypeChange(t *testing.T) {
+	t.Parallel()
+	runPairTests(t, map[string]func(clientPair){
+		"text is parsed as the new type":    testParametersAreParsedAgain,
+		"a binary value gives 40001":        testBinaryParameterOfOldType,
+		"a described statement gives 40001": testDescribedParameterOfOldType,
+	})
+}
+
+// runAcrossTypeChange changes the types of payments after an update is bound, and before it writes.
+func (c clientPair) runAcrossTypeChange(assignments string, values [][]byte, formats []int16) (err error) {
+	c.second.MustRun(createPayments)
+	c.second.MustRun("SELECT pg_advisory_lock(1)")
+	var running sync.WaitGroup
+	running.Go(func() {
+		text := "UPDATE payments SET " + assignments + " WHERE pg_advisory_xact_lock(1)::text = ''"
+		err = c.first.ExecParams(c.t.Context(), text, values, nil, formats, nil).Read().Err
+	})
+	c.waitForWaiters(1)
+	c.second.MustRun(changePaymentTypes)
+	c.second.MustRun("SELECT pg_advisory_unlock(1)")
+	running.Wait()
+	return err
+}
+
+func testParametersAreParsedAgain(c clientPair) {
+	values := [][]byte{[]byte("2024-06-01 12:00:00+02"), []byte("paid")}
+	require.NoError(c.t, c.runAcrossTypeChange("paid_at = $1, state = $2", values, nil))
+	c.first.Expect("SELECT paid_at AT TIME ZONE 'UTC', state FROM payments", "2024-06-01 10:00:00|paid")
+}
+
+func testBinaryParameterOfOldType(c clientPair) {
+	assert.ErrorContains(c.t, c.runAcrossTypeChange("amount = $1", [][]byte{{0, 0, 0, 7}}, []int16{1}), "40001")
+	c.first.Expect("SELECT count(amount) FROM payments", "0")
+}
+
+func testDescribedParameterOfOldType(c clientPair) {
+	c.second.MustRun(createPayments)
+	c.first.MustRun("BEGIN")
+	_, err := c.first.Prepare(c.t.Context(), "update", "UPDATE payments SET paid_at = $1", nil)
+	require.NoError(c.t, err)
+	c.second.MustRun(changePaymentTypes)
+	assert.ErrorContains(c.t, c.first.ExecPrepared(c.t.Context(), "update", [][]byte{[]byte("2024-06-01 12:00")}, nil, nil).Read().Err, "40001")
+	c.first.MustRun("ROLLBACK")
+}
