@@ -72,6 +72,17 @@ func TestAggregateThatCanFailMayPrecedeItsLeftJoin(t *testing.T) {
 	assert.Contains(t, first.(*plan.Aggregate).Calls[0].Function.String(), "catch_error")
 }
 
+func TestFilterThatCanFailMayPrecedeItsLeftJoin(t *testing.T) {
+	statement, err := buildStatement(loadCatalog(t),
+		"SELECT p.id, count(l.quantity) FILTER (WHERE l.price_cents / l.quantity > 5) FROM products p LEFT JOIN line_items l ON l.product_id = p.id GROUP BY p.id")
+	require.NoError(t, err)
+	first := findStep(statement.Plan.Steps, func(step plan.Step) bool {
+		_, isAggregate := step.(*plan.Aggregate)
+		return isAggregate
+	})
+	assert.Contains(t, first.(*plan.Aggregate).Calls[0].Function.String(), "catch_error")
+}
+
 func TestUncorrelatedSubqueryAfterOrBoundsAnIndexScan(t *testing.T) {
 	for _, term := range []string{
 		"id > (SELECT max(id) - 10 FROM orders)",

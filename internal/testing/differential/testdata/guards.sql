@@ -49,6 +49,8 @@ SELECT p.id, sum(price * quantity), avg(price * quantity), count(price * quantit
 SELECT p.id, sum(price / quantity) FROM gd_products p LEFT JOIN gd_items ON product_id = p.id GROUP BY p.id ORDER BY 2 DESC, 1 LIMIT 3;
 SELECT p.id, sum(price / quantity) FROM gd_products p LEFT JOIN gd_items ON product_id = p.id WHERE name <> 'product 7' GROUP BY p.id ORDER BY p.id;
 SELECT p.id, sum(price / quantity) FILTER (WHERE quantity > 0) FROM gd_products p LEFT JOIN gd_items ON product_id = p.id GROUP BY p.id ORDER BY p.id;
+SELECT p.id, sum(price) FILTER (WHERE price / quantity > 1) FROM gd_products p LEFT JOIN gd_items ON product_id = p.id GROUP BY p.id ORDER BY p.id;
+SELECT p.id, avg(price / quantity) FILTER (WHERE price / quantity > 1) FROM gd_products p LEFT JOIN gd_items ON product_id = p.id WHERE name <> 'product 7' GROUP BY p.id ORDER BY p.id;
 
 -- So does one that is computed before an inner join, also in a group that the limit drops.
 SELECT p.id, name, sum(price * quantity) FROM gd_products p JOIN gd_items ON product_id = p.id GROUP BY p.id ORDER BY 3 DESC, 1 LIMIT 3;

@@ -53,7 +53,7 @@ func (g *joinGraph) rewriteEarlyGrouping(node *joinNode) *logical.Query {
 		// A row without a match must add nothing to the call.
 		argument := call.Function.Argument
 		if argument == nil || call.Distinct || call.Function.DependsOnOrder() || !isNullWith(argument, node.outputs) ||
-			!node.outputs.ContainsAll(logical.GetInputSlots(argument, call.Filter)) || g.canExpressionsFail(call.Filter) {
+			!node.outputs.ContainsAll(logical.GetInputSlots(argument, call.Filter)) {
 			return nil
 		}
 		e.outer.Definitions = append(e.outer.Definitions, logical.Definition{Slot: call.Slot, Value: e.splitCall(call)})
@@ -77,14 +77,22 @@ func (e earlyGrouping) splitCall(call plan.AggregateCall) expr.Expr {
 }
 
 func (e earlyGrouping) addPhases(call plan.AggregateCall, innerName, outerName string) expr.Expr {
-	argument := call.Function.Argument
-	var outerFilter expr.Expr
-	if expr.CanFail(argument) {
-		// An error counts only if the join keeps its group.
-		outerFilter = requireBuilt(logical.NewErrorCheck(e.addAggregate(e.inner, "min", &logical.DeferredError{Operand: argument, ReturnsError: true}, call.Filter)))
-		argument = &logical.DeferredError{Operand: argument}
+	// An error counts only if the join keeps its group.
+	var caughtErrors []expr.Expr
+	deferError := func(operand, filter expr.Expr) expr.Expr {
+		if operand == nil || !expr.CanFail(operand) {
+			return operand
+		}
+		caughtErrors = append(caughtErrors, e.addAggregate(e.inner, "min", &logical.DeferredError{Operand: operand, ReturnsError: true}, filter))
+		return &logical.DeferredError{Operand: operand}
 	}
-	return e.addAggregate(e.outer, outerName, e.addAggregate(e.inner, innerName, argument, call.Filter), outerFilter)
+	filter := deferError(call.Filter, nil)
+	argument := deferError(call.Function.Argument, filter)
+	var outerFilter expr.Expr
+	if len(caughtErrors) > 0 {
+		outerFilter = requireBuilt(logical.NewErrorCheck(requireBuilt(expr.NewFunction("coalesce", caughtErrors))))
+	}
+	return e.addAggregate(e.outer, outerName, e.addAggregate(e.inner, innerName, argument, filter), outerFilter)
 }
 
 func (o *optimizer) addAggregate(query *logical.Query, name string, argument, filter expr.Expr) expr.Expr {
