@@ -6,4 +6,4 @@
 - **Fix:** The session remembers the names. They do not count toward the limit on settings, so no statement is newly refused.
 - **Test:** `settings.sql` in `sql/session`.
 - **Cost:** None.
-- **Remains:** Only the first 256 names of a session are remembered.
+- **Stated limit:** A session remembers 10,000 names, which count against its memory. At first it was 256, which `setting_resets.sql` exceeds.

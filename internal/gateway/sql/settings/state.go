@@ -103,7 +103,7 @@ func (s *State) setValue(name, value string, isLocal bool) error {
 		return err
 	}
 	s.Current = current
-	if key := strings.ToLower(name); strings.Contains(key, ".") && !current.customNames[key] && len(current.customNames) < maxSettingCount {
+	if key := strings.ToLower(name); strings.Contains(key, ".") && !current.customNames[key] && len(current.customNames) < maxCustomNameCount {
 		current.customNames[strings.Clone(key)] = true
 		s.customNameBytes += entryBytes + len(key)
 	}
@@ -166,11 +166,14 @@ func (s *State) ReportChanges(send func(name, value string)) {
 	s.reported = s.Current
 }
 
-// GetSizeBytes estimates the memory of the distinct sets of values.
-func (s *State) GetSizeBytes() (sizeBytes int) {
+// GetSizeBytes estimates the memory of s.
+func (s *State) GetSizeBytes() int { return s.GetValueBytes() + s.customNameBytes }
+
+// GetValueBytes estimates the memory of the distinct sets of values, which a Savepoint can retain.
+func (s *State) GetValueBytes() (sizeBytes int) {
 	sets := [...]*Values{s.initial, s.committed, s.pending, s.Current}
 	for _, values := range slices.Compact(sets[:]) {
 		sizeBytes += values.sizeBytes
 	}
-	return sizeBytes + s.customNameBytes
+	return sizeBytes
 }

@@ -17,6 +17,8 @@ const (
 	maxSettingCount = 256
 	maxSettingBytes = 4 << 10
 	entryBytes      = 64
+	// maxCustomNameCount bounds the names that stay defined after their values have ended.
+	maxCustomNameCount = 10_000
 )
 
 // Values is an immutable set of values. The fields repeat those that statements read.

@@ -61,7 +61,7 @@ func (t *Transaction) AddSavepoint(ctx context.Context, name string) (err error)
 	}
 	added.totalBytes = t.GetSavepointBytes() + savepointBytes
 	if len(t.savepoints) == 0 || t.savepoints[len(t.savepoints)-1].settings != added.settings {
-		added.totalBytes += t.settings.GetSizeBytes()
+		added.totalBytes += t.settings.GetValueBytes()
 	}
 	if added.schemaChanges != nil {
 		var previous *ddl.Savepoint

@@ -23,3 +23,7 @@ RESET ROLE
 
 BEGIN; SAVEPOINT report; SET TRANSACTION READ ONLY; RELEASE report; SHOW transaction_read_only; COMMIT
 BEGIN READ ONLY; SAVEPOINT report; RELEASE report; SHOW transaction_read_only; COMMIT
+
+SELECT count(set_config('tenant.name' || i, 'a', true)) FROM generate_series(1, 200) i
+SELECT count(set_config('tenant.name' || i, 'a', true)) FROM generate_series(201, 400) i
+SELECT count(*) FROM generate_series(1, 400) i WHERE current_setting('tenant.name' || i, true) = ''
