@@ -6,4 +6,4 @@
 - **Fix:** An EXISTS that locks gets LIMIT 1.
 - **Test:** `TestSubqueryLocksTheRowsThatItSelects` in `sql/session`.
 - **Cost:** None.
-- **Remains:** A LIMIT outside a WITH query with SKIP LOCKED does not bound its locks.
+- **See also:** [An outer LIMIT had the same fault](bug-outer-limit-does-not-bound-row-locks.md).

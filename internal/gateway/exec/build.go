@@ -88,7 +88,7 @@ func (q *Query) buildExpansion(s *stage) expansion {
 		if step.IsSorted {
 			return q.buildMergeJoin(s, step)
 		}
-		return &hashJoinExpansion{table: q.getHashTable(s, step), probeKey: rowKey{columns: step.ProbeKeys}}
+		return &hashJoinExpansion{table: q.getHashTable(s, step), probeKey: rowKey{columns: step.ProbeKeys}, locksRows: s.locksRows}
 	case *plan.SharedScan:
 		result := q.getSharedResult(s, step.Source)
 		return &sharedExpansion{result: result, slots: step.Slots, inputRow: newHeldRow(result.inputs.slots)}

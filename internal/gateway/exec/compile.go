@@ -27,6 +27,10 @@ type stage struct {
 	branches [][]*stage
 	// hasTasks reports that the step runs in a concurrentExpand.
 	hasTasks bool
+	// locksRows reports that the step, or one that it contains or shares, has a plan.RowLocker.
+	locksRows bool
+	// takesSpareRows lets a Limit collect more candidates than it needs, in case some are locked.
+	takesSpareRows bool
 	// inputSlots lists the earlier slots that an Alternatives, or a Nested with tasks, reads.
 	inputSlots []int
 	slotOrder  slotOrder
@@ -99,7 +103,12 @@ func (c *compiler) compileSteps(steps []plan.Step, groupStarts []int, rootDepth 
 			s.intersectionEstimates.buildKeyCount.Store(int64(step.FilterKeyCount))
 		case *plan.SharedScan:
 			s.sharedStages = c.compileShared(step.Source)
+		case *plan.Limit:
+			s.locksRows = step.Locker != nil
+			// A spare row would keep the effects of its filters, such as an advisory lock.
+			s.takesSpareRows = s.locksRows && step.Locker.MaySkipRows() && !plan.HasSessionEffect(steps[:len(stages)])
 		}
+		s.locksRows = s.locksRows || hasLockingStage(s.children) || hasLockingStage(s.sharedStages) || slices.ContainsFunc(s.branches, hasLockingStage)
 		for _, child := range s.children {
 			s.outputSlots = append(s.outputSlots, child.outputSlots...)
 		}
@@ -113,6 +122,10 @@ func (c *compiler) compileSteps(steps []plan.Step, groupStarts []int, rootDepth 
 		stages = append(stages, s)
 	}
 	return stages
+}
+
+func hasLockingStage(stages []*stage) bool {
+	return slices.ContainsFunc(stages, func(s *stage) bool { return s.locksRows })
 }
 
 // compileBranches returns the slots that every branch writes.

@@ -20,6 +20,8 @@ type hashTable struct {
 	firstRows, lastRows, nextRows []int32
 	// userCount is the number of open expansions.
 	userCount, probeCount int
+	// err ended a build of which some rows may have been emitted.
+	err error
 }
 
 const endOfChain = -1
@@ -93,7 +95,7 @@ func (h *hashTable) close() {
 	h.rows.close()
 	h.firstRows, h.lastRows = resetSlice(h.firstRows), resetSlice(h.lastRows)
 	h.nextRows, h.probeCount = resetSlice(h.nextRows), 0
-	h.isBuilt = false
+	h.isBuilt, h.err = false, nil
 	h.account.releaseAll()
 }
 
@@ -102,12 +104,24 @@ type hashJoinExpansion struct {
 	table    *hashTable
 	probeKey rowKey
 	isProbed bool
+	// matchRow is the next row to emit, but the last emitted one in nextLazily.
 	matchRow int32
+	// locksRows reports that the build locks its rows.
+	locksRows bool
+	// expectedRowCount is not 0 if it does, and the query may stop after that many rows.
+	expectedRowCount int
 }
 
-func (h *hashJoinExpansion) open(demand) { h.table.userCount++ }
-func (h *hashJoinExpansion) stop()       {}
-func (h *hashJoinExpansion) close()      { h.table.userCount-- }
+func (h *hashJoinExpansion) open(output demand) {
+	h.table.userCount++
+	h.expectedRowCount = 0
+	if h.locksRows && output.isLazy() {
+		h.expectedRowCount = output.groupRows
+	}
+}
+
+func (h *hashJoinExpansion) stop()  {}
+func (h *hashJoinExpansion) close() { h.table.userCount-- }
 
 func (h *hashJoinExpansion) start() error {
 	h.isProbed = false
@@ -115,6 +129,9 @@ func (h *hashJoinExpansion) start() error {
 }
 
 func (h *hashJoinExpansion) next(isRequired bool) (_ event, err error) {
+	if h.expectedRowCount > 0 {
+		return h.nextLazily(isRequired)
+	}
 	t := h.table
 	if !t.isBuilt {
 		t.isBuilt, err = t.query.drainShared(t.build, isRequired, t.addBuildRow)
@@ -142,4 +159,36 @@ func (h *hashJoinExpansion) next(isRequired bool) (_ event, err error) {
 	t.rows.restoreRow(int(h.matchRow), row)
 	h.matchRow = t.nextRows[h.matchRow]
 	return eventRow, nil
+}
+
+// nextLazily is next, but builds the table only up to the next match.
+func (h *hashJoinExpansion) nextLazily(isRequired bool) (event, error) {
+	t, row := h.table, h.table.query.row
+	if !h.isProbed {
+		h.isProbed, h.matchRow = true, endOfChain
+		t.probeCount++
+	}
+	for t.err == nil {
+		nextRow := int32(endOfChain)
+		if h.matchRow != endOfChain {
+			nextRow = t.nextRows[h.matchRow]
+		} else if index, found := t.keys.findRow(&h.probeKey, row); found {
+			nextRow = t.firstRows[index]
+		}
+		if nextRow != endOfChain {
+			h.matchRow = nextRow
+			t.rows.restoreRow(int(nextRow), row)
+			return eventRow, nil
+		}
+		if t.isBuilt || h.probeKey.hasNull(row) {
+			return eventQueryEnd, nil
+		}
+		var e event
+		e, t.err = t.query.pullShared(t.build, h.expectedRowCount, isRequired, t.addBuildRow)
+		if e == eventPending {
+			break
+		}
+		t.isBuilt = e == eventQueryEnd
+	}
+	return eventPending, t.err
 }

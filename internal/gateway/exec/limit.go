@@ -24,10 +24,12 @@ type limit struct {
 	needsInputToSkip bool
 	// neededRowCount is the initial sum of rowsToSkip and rowsToEmit, or at least math.MaxInt32.
 	neededRowCount int64
+	outputDemand   demand
 }
 
 func (l *limit) open(demand demand) {
 	l.hasGroup, l.needsInputToSkip = false, false
+	l.outputDemand = demand
 	// An error recurs when the group starts.
 	if l.isCorrelated || l.evaluateBounds() != nil {
 		l.input.open(demand.toEstimate())

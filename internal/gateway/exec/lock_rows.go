@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"cmp"
+
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
 )
@@ -10,17 +12,26 @@ const (
 	// many after each batch that was not enough.
 	minSpareLockRows = 32
 	maxLockRows      = 1024
+	// Beyond the expected demand, a required pull locks one row for each rowsPerEarlyLock rows so far, and at least one.
+	// That bounds both the needless locks and the round trips.
+	rowsPerEarlyLock = 32
 )
 
 // lockRows is the input of a limit with a plan.RowLocker. It passes on the rows that it has locked, and
-// locks no more than the limit consumes.
+// locks no more than the limit consumes. If later steps may stop early, it also follows their demand.
 type lockRows struct {
-	input      bufferedInput
-	limit      *limit
-	account    *account
-	spareCount int
+	input   bufferedInput
+	limit   *limit
+	account *account
+	// minSpareCount is minSpareLockRows or 0.
+	spareCount, minSpareCount int
+	// lockedCount is the number of locked rows of the current group after its OFFSET. While later steps may stop early,
+	// only a required pull raises it above allowedCount.
+	lockedCount, allowedCount int
 
 	candidates rowBuffer
+	// triedCount is the number of leading candidates that are locked or skipped.
+	triedCount int
 	// lockedIndexes are those of the candidates that remain to be passed on.
 	lockedIndexes []int
 	// heldEvent is the last input event of the batch that is being passed on, and eventPending at other times.
@@ -31,40 +42,63 @@ type lockRows struct {
 func (q *Query) buildLimit(p *pipeline, input operator, s *stage, step *plan.Limit) operator {
 	result := &limit{input: input, query: q, step: step, depth: s.depth, isCorrelated: len(appendExpressionSlots(nil, step.Count, step.Offset)) > 0}
 	if step.Locker != nil {
-		result.input = &lockRows{
+		locker := &lockRows{
 			input: bufferedInput{operator: input}, limit: result, account: q.newAccount(s, memoryForRows),
 			candidates: rowBuffer{slots: s.liveSlots}, heldRow: newHeldRow(s.liveSlots),
 		}
-		p.operators = append(p.operators, result.input)
+		if s.takesSpareRows {
+			locker.minSpareCount = minSpareLockRows
+		}
+		result.input, p.operators = locker, append(p.operators, locker)
 	}
 	return result
 }
 
 func (l *lockRows) open(rows demand) {
-	l.heldEvent, l.spareCount = eventPending, minSpareLockRows
+	l.heldEvent, l.spareCount = eventPending, l.minSpareCount
+	l.beginGroup()
 	if l.limit.step.Locker.MaySkipRows() {
 		rows = rows.toEstimate()
 		if rows.groupRows > 0 {
-			rows.totalRows += rows.totalRows / rows.groupRows * minSpareLockRows
-			rows.groupRows += minSpareLockRows
+			rows.totalRows += rows.totalRows / rows.groupRows * l.minSpareCount
+			rows.groupRows += l.minSpareCount
 		}
 	}
 	l.input.open(rows)
 }
 
+// beginGroup allows the locks that later steps are expected to need. allowedCount stays 0 if they read all rows.
+func (l *lockRows) beginGroup() {
+	output := l.limit.outputDemand
+	l.lockedCount, l.allowedCount = 0, cmp.Or(output.groupRows, output.exactRows)
+}
+
 func (l *lockRows) next(isRequired bool) (event, error) {
 	row := l.limit.query.row
 	for len(l.lockedIndexes) == 0 {
-		if e := l.heldEvent; e != eventPending {
+		if e := l.heldEvent; e != eventPending && l.triedCount == l.candidates.rowCount {
 			l.discardBatch()
 			l.heldEvent = eventPending
 			l.heldRow.restore(row)
 			if e != eventRow {
+				l.beginGroup()
 				return e, l.input.err
 			}
 			l.spareCount = min(4*l.spareCount, maxLockRows)
 		}
-		if err := l.lockBatch(isRequired); err != nil || l.heldEvent == eventPending {
+		if err := l.fillBatch(isRequired); err != nil || l.heldEvent == eventPending {
+			return eventPending, err
+		}
+		if l.triedCount == l.candidates.rowCount {
+			continue
+		}
+		if l.allowedCount > 0 && l.lockedCount >= l.allowedCount {
+			if !isRequired {
+				return eventPending, nil
+			}
+			l.allowedCount = l.lockedCount + max(l.lockedCount/rowsPerEarlyLock, 1)
+		}
+		if err := l.lockCandidates(); err != nil {
 			return eventPending, err
 		}
 	}
@@ -73,8 +107,11 @@ func (l *lockRows) next(isRequired bool) (event, error) {
 	return eventRow, nil
 }
 
-// getNeededCount returns the number of rows that the limit still consumes, up to maxCount.
+// getNeededCount returns the number of rows that the limit still consumes and allowedCount covers, up to maxCount.
 func (l *lockRows) getNeededCount(maxCount int) int {
+	if l.allowedCount > 0 {
+		maxCount = min(maxCount, max(l.allowedCount-l.lockedCount, 1)+int(min(l.limit.rowsToSkip, maxLockRows)))
+	}
 	limit := int64(maxCount)
 	return int(min(min(l.limit.rowsToSkip, limit)+min(l.limit.rowsToEmit, limit), limit))
 }
@@ -84,8 +121,11 @@ func (l *lockRows) isBatchFull() bool {
 		l.candidates.rowCount >= l.getNeededCount(maxLockRows)+l.spareCount || l.account.usedBytes > l.limit.query.budget.limitBytes/8)
 }
 
-// lockBatch takes input until it is pending, or until the batch is complete and can be locked.
-func (l *lockRows) lockBatch(isRequired bool) (err error) {
+// fillBatch takes input until it is pending, or until the batch is complete and heldEvent is set.
+func (l *lockRows) fillBatch(isRequired bool) (err error) {
+	if l.heldEvent != eventPending {
+		return nil
+	}
 	query, e := l.limit.query, eventRow
 	for e == eventRow && !l.isBatchFull() {
 		e, err = l.input.next(isRequired)
@@ -103,13 +143,32 @@ func (l *lockRows) lockBatch(isRequired bool) (err error) {
 	}
 	l.heldEvent = e
 	l.heldRow.save(query.row)
+	return nil
+}
+
+// lockCandidates locks the needed rows among the untried candidates.
+func (l *lockRows) lockCandidates() error {
+	query, start := l.limit.query, l.triedCount
 	loadRow := func(index int) []types.Datum {
-		l.candidates.restoreRow(index, query.row)
+		l.candidates.restoreRow(start+index, query.row)
 		return query.row
 	}
-	// The batch is discarded afterwards, so a candidate may stay untried only if the limit does not need it.
-	l.lockedIndexes, err = l.limit.step.Locker.LockRows(query.context, l.candidates.rowCount, loadRow, l.getNeededCount(l.candidates.rowCount))
-	return err
+	untriedCount := l.candidates.rowCount - start
+	neededCount := l.getNeededCount(untriedCount)
+	indexes, err := l.limit.step.Locker.LockRows(query.context, untriedCount, loadRow, neededCount)
+	if err != nil {
+		return err
+	}
+	for i := range indexes {
+		indexes[i] += start
+	}
+	l.lockedIndexes, l.triedCount = indexes, l.candidates.rowCount
+	if neededCount > 0 && len(indexes) == neededCount {
+		l.triedCount = indexes[neededCount-1] + 1
+	}
+	// The rows of the OFFSET do not reach later steps.
+	l.lockedCount += len(indexes) - int(min(l.limit.rowsToSkip, int64(len(indexes))))
+	return nil
 }
 
 func (l *lockRows) addCandidate() error {
@@ -122,7 +181,7 @@ func (l *lockRows) addCandidate() error {
 }
 
 func (l *lockRows) discardBatch() {
-	l.lockedIndexes = nil
+	l.lockedIndexes, l.triedCount = nil, 0
 	l.candidates.reset()
 	l.account.releaseAll()
 }

@@ -40,26 +40,35 @@ func (p *pipeline) close() {
 // drainShared passes the rows of a pipeline that several operators depend on to addRow, and reports
 // whether it has ended. A speculative task only waits for it, since abandoning it would lose rows for all.
 func (q *Query) drainShared(p *pipeline, isRequired bool, addRow func() error) (isEnded bool, err error) {
+	e, err := q.pullShared(p, 0, isRequired, addRow)
+	return e == eventQueryEnd, err
+}
+
+// pullShared is drainShared, and returns the last event. Unless expectedRowCount is 0, the caller may stop after that
+// many rows, so each call takes only one.
+func (q *Query) pullShared(p *pipeline, expectedRowCount int, isRequired bool, addRow func() error) (event, error) {
 	if q.budget.isSpeculative {
-		return false, nil
+		return eventPending, nil
 	}
 	defer func(wasConcurrent bool) { q.isConcurrent = wasConcurrent }(q.isConcurrent)
 	q.isConcurrent = false
 	defer q.meter.markShared(q.meter.getKeyCount())
 	if !p.isOpen {
-		p.open(demand{})
+		p.open(demand{totalRows: expectedRowCount, groupRows: expectedRowCount})
 	}
 	for {
 		e, err := p.root.next(isRequired)
 		if err == nil && e == eventRow {
 			err = addRow()
 		}
-		if err != nil || e == eventPending {
-			return false, err
-		}
-		if e == eventQueryEnd {
+		switch {
+		case err != nil || e == eventPending:
+			return eventPending, err
+		case e == eventQueryEnd:
 			p.close()
-			return true, nil
+			return e, nil
+		case expectedRowCount > 0:
+			return e, nil
 		}
 	}
 }

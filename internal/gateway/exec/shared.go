@@ -18,6 +18,8 @@ type sharedResult struct {
 	rowStarts []int
 	// recursion is set for a recursive query, and replaces rowStarts.
 	recursion *recursion
+	// locksRows reports that the evaluation must not run ahead of a scan that may stop early.
+	locksRows bool
 	// err ended an evaluation, whose rows are therefore incomplete.
 	err error
 }
@@ -27,7 +29,7 @@ func (q *Query) getSharedResult(s *stage, source *plan.SharedQuery) *sharedResul
 	return getStageState(q, source, func() *sharedResult {
 		inputSlots := appendColumnSlots(nil, source.Inputs)
 		result := &sharedResult{
-			query: q, account: q.newAccount(s, memoryForRows), rowStarts: []int{0},
+			query: q, account: q.newAccount(s, memoryForRows), rowStarts: []int{0}, locksRows: s.locksRows,
 			inputRow: newHeldRow(inputSlots), inputs: rowBuffer{slots: inputSlots}, rows: rowBuffer{slots: source.Outputs},
 		}
 		if step, isIteration := source.Steps[0].(*plan.Iterate); isIteration && step.IsRecursion {
@@ -55,8 +57,8 @@ func (r *sharedResult) addInput() (int, error) {
 }
 
 // findRow returns the index in rows of row number rowNumber of the input at inputIndex, with eventRow. Otherwise it
-// returns eventQueryEnd or eventPending.
-func (r *sharedResult) findRow(inputIndex, rowNumber int, isRequired bool) (int, event, error) {
+// returns eventQueryEnd or eventPending. Unless scanRowCount is 0, the scan is expected to stop after that many rows.
+func (r *sharedResult) findRow(inputIndex, rowNumber, scanRowCount int, isRequired bool) (int, event, error) {
 	if r.recursion != nil {
 		return r.recursion.findIteration(inputIndex, rowNumber, isRequired)
 	}
@@ -65,16 +67,23 @@ func (r *sharedResult) findRow(inputIndex, rowNumber int, isRequired bool) (int,
 		if inputIndex < currentIndex && r.rowStarts[inputIndex]+rowNumber == r.rowStarts[inputIndex+1] {
 			return 0, eventQueryEnd, nil
 		}
-		if inputIndex < currentIndex {
+		isLazy := r.locksRows && scanRowCount > 0 && inputIndex == currentIndex
+		if inputIndex < currentIndex || isLazy && r.rowStarts[inputIndex]+rowNumber < r.rows.rowCount {
 			return r.rowStarts[inputIndex] + rowNumber, eventRow, nil
 		}
 		copy(r.inputRow.values, r.inputs.getRow(currentIndex))
 		r.inputRow.restore(r.query.row)
-		isEnded, err := r.query.drainShared(r.pipeline, isRequired, r.addRow)
-		if r.err = err; !isEnded {
+		expectedRowCount := 0
+		if isLazy {
+			expectedRowCount = scanRowCount
+		}
+		e, err := r.query.pullShared(r.pipeline, expectedRowCount, isRequired, r.addRow)
+		if r.err = err; e == eventPending {
 			break
 		}
-		r.rowStarts = append(r.rowStarts, r.rows.rowCount)
+		if e == eventQueryEnd {
+			r.rowStarts = append(r.rowStarts, r.rows.rowCount)
+		}
 	}
 	return 0, eventPending, r.err
 }
@@ -107,7 +116,11 @@ type sharedExpansion struct {
 	// inputRow has the scan's own input values, which the evaluation of another input overwrites.
 	inputRow             heldRow
 	inputIndex, rowCount int
+	// expectedRowCount is demand.groupRows.
+	expectedRowCount int
 }
+
+func (s *sharedExpansion) open(output demand) { s.expectedRowCount = output.groupRows }
 
 func (s *sharedExpansion) start() error {
 	s.inputIndex, s.rowCount = -1, 0
@@ -127,7 +140,7 @@ func (s *sharedExpansion) next(isRequired bool) (_ event, err error) {
 			return eventPending, err
 		}
 	}
-	rowIndex, e, err := r.findRow(s.inputIndex, s.rowCount, isRequired)
+	rowIndex, e, err := r.findRow(s.inputIndex, s.rowCount, s.expectedRowCount, isRequired)
 	if e != eventRow {
 		return e, err
 	}

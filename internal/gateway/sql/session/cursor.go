@@ -54,7 +54,8 @@ func (p *portal) runDeclare(prepared *preparedStatement, node *pg.DeclareCursorS
 	p.parameterData = nil
 	p.parameterMemory = exec.Reservation{}
 	err = cursor.startQuery(plan, false)
-	if err == nil && isHoldable && (p.transaction.HasChanges() || hasSessionEffect(plan.Plan.Steps)) {
+	if err == nil && isHoldable && (p.transaction.HasChanges() || plan.Plan.HasSessionEffect()) {
+		// A function such as nextval must not run after its transaction.
 		// A held cursor streams from its snapshot, in which the transaction's own writes are missing once it has committed.
 		err = cursor.holdRemainingRows()
 	}

@@ -2,10 +2,7 @@ package session
 
 import (
 	"cmp"
-	"slices"
 
-	"ordex.invalid/ordex.git/internal/data/expr"
-	"ordex.invalid/ordex.git/internal/gateway/plan"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/settings"
 )
@@ -47,11 +44,4 @@ func (h *heldCursorHost) GetSearchPath() []string {
 		return h.functionHost.GetSearchPath()
 	}
 	return h.searchPath
-}
-
-// hasSessionEffect reports whether steps call a function such as nextval, which must not run after their transaction.
-func hasSessionEffect(steps []plan.Step) bool {
-	return slices.ContainsFunc(steps, func(step plan.Step) bool {
-		return slices.ContainsFunc(plan.ListExpressions(step), expr.HasSessionEffect) || slices.ContainsFunc(plan.ListPipelines(step), hasSessionEffect)
-	})
 }

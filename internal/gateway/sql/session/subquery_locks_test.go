@@ -38,3 +38,52 @@ func TestSubqueryLocksTheRowsThatItSelects(t *testing.T) {
 		UPDATE jobs SET priority = 0 WHERE id IN (SELECT id FROM claimed)`)
 	holder.Expect("SELECT array_agg(id ORDER BY id), currval('executions') FROM jobs WHERE priority = 0", "{2,3}|2")
 }
+
+// The expected counts are those of PostgreSQL.
+func TestSubqueryLocksOnlyRowsThatAreRead(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	holder, observer := sqltest.Connect(t, dsn), sqltest.Connect(t, dsn)
+	holder.MustRun(`CREATE TABLE queues (id int PRIMARY KEY, name text); INSERT INTO queues SELECT i, 'q' || i FROM generate_series(0, 19) i;
+		CREATE TABLE jobs (id int PRIMARY KEY, queue_id int); INSERT INTO jobs SELECT i, i % 20 FROM generate_series(1, 200) i; ANALYZE`)
+	const countLocks = "SELECT 200 - count(*) FROM (SELECT FROM jobs FOR UPDATE SKIP LOCKED) unlocked"
+	for _, test := range []struct{ query, result, lockCount string }{
+		{"SELECT id FROM j LIMIT 1", "1", "1"},
+		{"SELECT id FROM j LIMIT 1 OFFSET 99", "100", "100"},
+		{"SELECT id FROM j WHERE id % 7 = 0 LIMIT 1 OFFSET 1", "14", "14"},
+		{"SELECT id FROM j WHERE id + 0 = 200 LIMIT 1", "200", "200"},
+		{"SELECT j.id FROM j JOIN queues q ON q.id = queue_id WHERE name = 'q7' LIMIT 1 OFFSET 1", "27", "27"},
+		{"SELECT j.id FROM queues q JOIN j ON queue_id = q.id WHERE q.id = 3 LIMIT 1 OFFSET 1", "23", "23"},
+		{"SELECT id FROM jobs WHERE id IN (SELECT id FROM j) LIMIT 1", "1", "1"},
+		{"SELECT id FROM j WHERE EXISTS (SELECT FROM jobs k WHERE k.queue_id = j.queue_id AND k.id % 1 = 0 AND k.id > j.id) LIMIT 1", "1", "1"},
+		{"SELECT id FROM j UNION ALL SELECT id FROM j LIMIT 1", "1", "1"},
+		{"SELECT (SELECT id FROM j LIMIT 1), (SELECT id FROM j LIMIT 1 OFFSET 2)", "1|3", "3"},
+		{"SELECT (SELECT id FROM j LIMIT 1), (SELECT sum(id) FROM j)", "1|20100", "200"},
+		{"SELECT EXISTS (SELECT FROM j WHERE id > 4)", "t", "5"},
+		{"DELETE FROM jobs WHERE id = (SELECT id FROM j LIMIT 1) RETURNING id", "1\nDELETE 1", "1"},
+	} {
+		for _, policy := range []string{"SKIP LOCKED", "NOWAIT", ""} {
+			holder.MustRun("BEGIN")
+			holder.Expect("WITH j AS (SELECT * FROM jobs ORDER BY id FOR UPDATE "+policy+") "+test.query, test.result)
+			observer.Expect(countLocks, test.lockCount)
+			holder.MustRun("ROLLBACK")
+		}
+	}
+	// Candidates that one pull leaves untried remain for the next.
+	observer.MustRun("BEGIN; SELECT FROM jobs WHERE id % 2 = 0 FOR UPDATE")
+	holder.Expect(`WITH j AS (SELECT id FROM jobs ORDER BY id OFFSET 2 FOR UPDATE SKIP LOCKED)
+		SELECT array_agg(id) FROM (SELECT id FROM j WHERE id % 33 < 2 LIMIT 4) taken`, "{33,67,99,133}")
+}
+
+func TestSkipLockedRunsFilterWithSideEffectOnlyForNeededRows(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	holder := sqltest.Connect(t, dsn)
+	holder.MustRun(`CREATE TABLE jobs (id int PRIMARY KEY, customer_id int); INSERT INTO jobs SELECT i, i FROM generate_series(1, 10) i`)
+	holder.MustRun("BEGIN; SELECT FROM jobs WHERE id = 2 FOR UPDATE")
+	for _, expectedID := range []string{"1", "3", "4"} {
+		worker := sqltest.Connect(t, dsn)
+		worker.MustRun("BEGIN")
+		worker.Expect("SELECT id FROM jobs WHERE pg_try_advisory_xact_lock(customer_id) ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED", expectedID)
+	}
+}

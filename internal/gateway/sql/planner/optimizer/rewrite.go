@@ -13,9 +13,11 @@ func (best *queryPlan) listRewrites() []*logical.Query {
 	g := best.graph
 	rewrites := []*logical.Query{g.rewriteExtremes(best.getRank()), g.rewriteUnionLimit(), g.rewriteFirstOfGroups(), g.rewriteFirstOfPartitions()}
 	hasDriver := slices.ContainsFunc(g.nodes, func(node *joinNode) bool { return node.IsDriver })
+	// A driver would search the rows of a locking subquery for each of its keys, and so lock rows beyond the page.
+	hasLazyLocks := g.isInPage() && g.query.ContainsQuery(func(q *logical.Query) bool { return q != g.query && q.Locker != nil && q.Limit == nil })
 	for _, node := range g.nodes {
 		rewrites = append(rewrites, g.rewriteEarlyGrouping(node), g.rewriteLateJoin(node))
-		if !hasDriver {
+		if !hasDriver && !hasLazyLocks {
 			rewrites = append(rewrites, g.rewriteCorrelatedSubquery(node))
 		}
 	}

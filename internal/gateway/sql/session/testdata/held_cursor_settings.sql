@@ -14,3 +14,6 @@ RESET ROLE; RESET search_path
 DECLARE numbers CURSOR WITH HOLD FOR SELECT nextval('cursor_numbers') FROM generate_series(1, 3)
 SELECT nextval('cursor_numbers')
 FETCH ALL numbers
+DECLARE shared_numbers CURSOR WITH HOLD FOR WITH taken AS (SELECT nextval('cursor_numbers') FROM generate_series(1, 3)) TABLE taken UNION ALL TABLE taken
+SELECT nextval('cursor_numbers')
+FETCH ALL shared_numbers
