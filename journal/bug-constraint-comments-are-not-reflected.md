@@ -6,4 +6,4 @@
 - **Fix:** Lookups also find constraints. A key constraint has an OID of its own, so a join on `objoid` alone gives one row.
 - **Test:** `reflection.sql` in `sql/pgcatalog`.
 - **Cost:** The OIDs of key constraints change. They are not stored.
-- **Remains:** A key constraint and its index share one comment.
+- **See also:** [A key constraint and its index shared one comment](bug-key-and-index-share-comment.md).

@@ -8,4 +8,5 @@
 - **Fix:** After each of the transaction's schema statements, a mode stays only with the key of its name, or of the name that a rename gave.
 - **Test:** `sql/mutation/testdata/foreign_key_actions.sql`.
 - **Cost:** Two lookups for each named constraint and schema statement.
-- **Limit:** Foreign keys have no IDs, so the mode stays if one `ALTER TABLE` drops a key and adds another with the same name.
+- **Second case:** Foreign keys have no IDs, so the mode still stayed if one `ALTER TABLE` dropped a key and added another with its name. A statement
+  now lists the keys that it adds, and those get no mode. The same test has the case.

@@ -6,4 +6,4 @@
 - **Fix:** Volatile defaults, and the volatile values of a single row, are evaluated in table order.
 - **Test:** `keys.sql` in `testing/differential`.
 - **Cost:** None that was measured.
-- **Remains:** CREATE TABLE refuses a default that names the table's own serial sequence.
+- **See also:** [CREATE TABLE refused a default that names the table's own sequence](bug-default-cannot-name-own-serial-sequence.md).

@@ -9,5 +9,7 @@
   except in dump mode: the first attempt changed it there too, and so broke `TestTableWithUnboundCheckIsRestored`.
 - **Test:** `rare_definitions.sql`, `TestDumpModeAcceptsKeysOfEarlierReleases` and `TestEnumOfNoColumnIsUnsupportedInDefinitions` in `sql/ddl`.
 - **Cost:** `ALTER TABLE` refuses a key such as `numeric` to `integer`, which it accepted. Existing keys stay.
-- **Remains:** The sequence of an identity column cannot leave its table, so it keeps the column's type. Refusing `AS` would fail a
-  migration that widens the sequence before the column. `rare_definitions_differ_from_postgres.py` in testing/knownbugs shows it.
+- **Identity columns:** Their sequence cannot leave its table, so from cluster version 3 on the column stores the sequence's type, until its own type
+  changes. A dump follows the table with `ALTER SEQUENCE ... AS`. A value that does not fit the column gives 22003, where PostgreSQL 18 stores
+  it without an error. At version 2, `AS` has no effect on such a sequence. The tests are `rare_definitions.sql`, `TestIdentityValueBeyondColumnTypeIsRefused`
+  and `TestTypesOfIdentitySequencesAreRestored`, and the cost is one field in the descriptor.

@@ -86,7 +86,7 @@ func (t *Table) formatColumn(c *Column) string {
 		definition += " DEFAULT (" + textUpdater.UpdateDefault(c) + ")"
 	}
 	if c.Identity != IdentityNone && !c.SequenceObject.IsSerial {
-		options := c.Sequence.FormatOptions()
+		options := c.formatIdentityOptions()
 		if c.SequenceObject.Name != "" {
 			options += " SEQUENCE NAME " + QuoteName(c.SequenceObject.Name)
 		}

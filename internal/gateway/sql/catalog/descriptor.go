@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -110,7 +111,7 @@ func (t *Table) hasValidIndexes() bool {
 func (t *Table) BuildLayouts() {
 	for position := range t.Columns {
 		if column := &t.Columns[position]; column.Identity != IdentityNone {
-			column.Sequence.SizeBytes = int(column.Type.Size())
+			column.Sequence.SizeBytes = cmp.Or(column.SequenceObject.SizeBytes, int(column.Type.Size()))
 		}
 	}
 	primary := t.GetPrimaryIndex()

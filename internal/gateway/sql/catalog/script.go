@@ -109,6 +109,12 @@ func (s *script) addSequence(sequence *Object) {
 	case table.Columns[position].SequenceObject.IsSerial:
 		// Under DumpModeSetting, a leading OWNED BY makes the column serial.
 		s.add(AfterTables, "CREATE SEQUENCE %s %s AS %s %s", name, formatOwnedBy(table, position), sequence.Sequence.GetType(), options)
+	case table.Columns[position].SequenceObject.SizeBytes != 0:
+		if options != table.Columns[position].formatIdentityOptions() {
+			// The START WITH of CREATE TABLE may be outside the new bounds.
+			options += " RESTART"
+		}
+		s.add(AfterTables, "ALTER SEQUENCE %s AS %s %s", name, sequence.Sequence.GetType(), options)
 	}
 }
 
@@ -220,6 +226,9 @@ func (s *script) addPartProperties(table *Table) {
 	formatConstraint := func(name string) string { return "CONSTRAINT " + QuoteName(name) + " ON " + FormatName(table) }
 	for _, index := range table.ListVisibleIndexes() {
 		s.addComment("INDEX "+FormatQualifiedName(table.Schema, index.Name), index.Comment)
+		if index.IsConstraint {
+			s.addComment(formatConstraint(index.Name), index.GetConstraintComment())
+		}
 	}
 	for _, check := range table.Checks {
 		s.addComment(formatConstraint(check.Name), check.Comment)

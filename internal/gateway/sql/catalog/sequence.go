@@ -35,6 +35,8 @@ type ColumnSequence struct {
 	Name string `json:"name,omitempty"`
 	// IsSerial makes the column appear to have a default of nextval, and not an identity.
 	IsSerial bool `json:"serial,omitempty"`
+	// SizeBytes is set if ALTER SEQUENCE has given the sequence of an identity column another type than the column's.
+	SizeBytes int `json:"size,omitempty"`
 	Properties
 }
 
@@ -81,6 +83,13 @@ func (s *Sequence) FormatOptions() string {
 		text += " CYCLE"
 	}
 	return text
+}
+
+// formatIdentityOptions returns the options of the sequence of c, limited to what the type of c allows.
+func (c *Column) formatIdentityOptions() string {
+	limited := c.Sequence
+	limited.SizeBytes = min(limited.SizeBytes, int(c.Type.Size()))
+	return limited.FormatOptions()
 }
 
 // GetSequenceID returns the ID of the column's sequence as an Object.

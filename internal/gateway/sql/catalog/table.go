@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/data/encoding"
@@ -140,8 +141,21 @@ type Index struct {
 	// BucketCount is the number of hash buckets of the first key column, or 0.
 	BucketCount int    `json:"bucket_count,omitempty"`
 	Comment     string `json:"comment,omitempty"`
+	// ConstraintComment is nil if the constraint's comment equals Comment, as it always does below cluster version 3.
+	ConstraintComment *string `json:"constraint_comment,omitempty"`
 	// Layout is derived from the other fields when the descriptor is decoded.
 	Layout *encoding.IndexLayout `json:"-"`
+}
+
+// GetConstraintComment returns the comment of the constraint that declared i.
+func (i *Index) GetConstraintComment() string { return *cmp.Or(i.ConstraintComment, &i.Comment) }
+
+// SetComments sets the comments of i and of its constraint.
+func (i *Index) SetComments(indexComment, constraintComment string) {
+	i.Comment, i.ConstraintComment = indexComment, nil
+	if constraintComment != indexComment {
+		i.ConstraintComment = &constraintComment
+	}
 }
 
 // KeyColumn is a declared column of an index key.

@@ -107,12 +107,27 @@ func checkCollation(name []*pg.Node) error {
 
 func (s *statement) addDefault(table *catalog.Table, column *catalog.Column, constraint *pg.Constraint) error {
 	switch {
-	case column.Default != "" || column.Identity != catalog.IdentityNone:
+	case column.Default != "" || column.Identity != catalog.IdentityNone || s.deferredDefaults[len(table.Columns)] != nil:
 		return sqlerror.Newf(pgerrcode.SyntaxError, `multiple default values specified for column "%s"`, column.Name)
 	case constraint.Contype == pg.ConstrType_CONSTR_DEFAULT:
-		return s.setDefault(table, column, constraint.RawExpr)
+		return s.setOrDeferDefault(table, column, constraint.RawExpr)
 	}
 	return s.addIdentity(column, convertIdentity(constraint.GeneratedWhen), constraint.Options)
+}
+
+// setOrDeferDefault takes a column that is about to be appended to table.
+func (s *statement) setOrDeferDefault(table *catalog.Table, column *catalog.Column, node *pg.Node) error {
+	if s.deferredDefaults == nil {
+		return s.setDefault(table, column, node)
+	}
+	bound := *column
+	err := s.setDefault(table, &bound, node)
+	if sqlerror.HasCode(err, pgerrcode.UndefinedTable) || len(bound.DefaultDependencies) > 0 {
+		s.deferredDefaults[len(table.Columns)] = node
+		return nil
+	}
+	*column = bound
+	return err
 }
 
 func (s *statement) setDefault(table *catalog.Table, column *catalog.Column, node *pg.Node) error {

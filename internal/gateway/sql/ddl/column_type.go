@@ -105,6 +105,8 @@ func (s *statement) applyTypeChange(table, next *catalog.Table, change typeChang
 	}
 	column.SetType(change.column.Type)
 	column.Collation = change.column.Collation
+	// As in PostgreSQL, the sequence of an identity column takes the new type.
+	column.SequenceObject.SizeBytes = 0
 	if !change.keepsValues {
 		column.Missing = types.Null
 	}

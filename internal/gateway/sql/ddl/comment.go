@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
@@ -30,6 +31,11 @@ func (s *statement) setComment(node *pg.CommentStmt) error {
 	case pg.ObjectType_OBJECT_COLUMN:
 		comment, err = findColumnComment(next, partName)
 	case pg.ObjectType_OBJECT_INDEX, pg.ObjectType_OBJECT_TABCONSTRAINT:
+		if index := table.FindIndex(partName); index != nil {
+			s.setIndexComment(index, node)
+			s.replaceEntry(entry, next)
+			return nil
+		}
 		comment, err = findConstraintComment(table, partName)
 	}
 	if err != nil {
@@ -68,11 +74,20 @@ func findColumnComment(entry catalog.Entry, name string) (*string, error) {
 	return &catalog.GetColumns(entry)[position].Comment, nil
 }
 
-// findConstraintComment treats a key and its index as one.
+// setIndexComment sets the comment of index or of its constraint. Below cluster version 3 they share one.
+func (s *statement) setIndexComment(index *catalog.Index, node *pg.CommentStmt) {
+	switch {
+	case !index.IsConstraint || s.manager.client.Node.GetClusterVersion() < version.Integrity:
+		index.SetComments(node.Comment, node.Comment)
+	case node.Objtype == pg.ObjectType_OBJECT_INDEX:
+		index.SetComments(node.Comment, index.GetConstraintComment())
+	default:
+		index.SetComments(index.Comment, node.Comment)
+	}
+}
+
 func findConstraintComment(table *catalog.Table, name string) (*string, error) {
-	switch index, check, key := table.FindIndex(name), table.FindCheck(name), table.FindForeignKey(name); {
-	case index != nil:
-		return &index.Comment, nil
+	switch check, key := table.FindCheck(name), table.FindForeignKey(name); {
 	case check != nil:
 		return &check.Comment, nil
 	case key != nil:

@@ -3,6 +3,7 @@ package ddl
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
@@ -57,6 +58,7 @@ func (s *statement) createTable(node *pg.CreateStmt) (err error) {
 	if err != nil {
 		return err
 	}
+	s.deferredDefaults = map[int]*pg.Node{}
 	constraints, err := s.addElements(table, node.TableElts)
 	if err != nil {
 		return err
@@ -77,6 +79,9 @@ func (s *statement) createTable(node *pg.CreateStmt) (err error) {
 		}
 	}
 	s.replaceTable(nil, table, false)
+	if err := s.setDeferredDefaults(table); err != nil {
+		return err
+	}
 	for _, constraint := range constraints {
 		if constraint.Contype != pg.ConstrType_CONSTR_FOREIGN {
 			continue
@@ -86,6 +91,23 @@ func (s *statement) createTable(node *pg.CreateStmt) (err error) {
 		}
 	}
 	s.applyNotNullNames(nil, table.ID)
+	return nil
+}
+
+// setDeferredDefaults follows the addition of table to the catalog.
+func (s *statement) setDeferredDefaults(table *catalog.Table) error {
+	defaults := s.deferredDefaults
+	s.deferredDefaults = nil
+	if len(defaults) == 0 {
+		return nil
+	}
+	next := table.Clone()
+	for _, position := range slices.Sorted(maps.Keys(defaults)) {
+		if err := s.setDefault(table, &next.Columns[position], defaults[position]); err != nil {
+			return err
+		}
+	}
+	s.replaceTable(table, next, false)
 	return nil
 }
 

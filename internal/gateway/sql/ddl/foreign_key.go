@@ -51,6 +51,7 @@ func (s *statement) addForeignKey(tableName string, constraint tableConstraint) 
 	}
 	next := child.Clone()
 	next.ForeignKeys = append(next.ForeignKeys, key)
+	s.addedForeignKeys = append(s.addedForeignKeys, foreignKeyName{child.ID, key.Name})
 	s.replaceTable(child, next, false)
 	// A new version of the parent ends the transactions that write it without knowing of the constraint.
 	parent, _ = s.schema.GetTable(key.ParentName)
@@ -59,6 +60,16 @@ func (s *statement) addForeignKey(tableName string, constraint tableConstraint) 
 		return nil
 	}
 	return s.validateForeignKey(tableName, key.Name, false)
+}
+
+type foreignKeyName struct {
+	childID uint32
+	name    string
+}
+
+// IsForeignKeyNew reports whether the latest statement has added reference.
+func (t *Transaction) IsForeignKeyNew(reference *catalog.Reference) bool {
+	return slices.Contains(t.addedForeignKeys, foreignKeyName{reference.Child.ID, reference.Name})
 }
 
 func (s *statement) newForeignKey(child, parent *catalog.Table, constraint tableConstraint) (key catalog.ForeignKey, err error) {

@@ -174,7 +174,7 @@ func clearGrantsAndComments(table *catalog.Table) {
 		}
 	}
 	for _, index := range table.Indexes {
-		index.Comment = ""
+		index.SetComments("", "")
 	}
 	for position := range table.Checks {
 		table.Checks[position].Comment = ""

@@ -64,7 +64,25 @@ func (s *statement) alterSequence(node *pg.AlterSeqStmt) error {
 		return err
 	}
 	s.replaceEntry(entry, next)
+	if next.IsInTable && next.Sequence.SizeBytes != entry.(*catalog.Object).Sequence.SizeBytes {
+		s.setIdentitySequenceType(next)
+	}
 	return s.applyOwnedBy(next.ID, node.Options)
+}
+
+// setIdentitySequenceType stores the type of changed, which gateways below cluster version 3 take from its column.
+func (s *statement) setIdentitySequenceType(changed *catalog.Object) {
+	if s.manager.client.Node.GetClusterVersion() < version.Integrity {
+		return
+	}
+	table, position := s.schema.FindOwningColumn(changed)
+	next := table.Clone()
+	column := &next.Columns[position]
+	column.SequenceObject.SizeBytes = changed.Sequence.SizeBytes
+	if column.SequenceObject.SizeBytes == int(column.Type.Size()) {
+		column.SequenceObject.SizeBytes = 0
+	}
+	s.replaceTable(table, next, true)
 }
 
 // changesSerialType reports whether options give the sequence of a serial column another type than the column's, which only a

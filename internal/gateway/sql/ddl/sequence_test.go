@@ -129,9 +129,9 @@ func TestSetvalWaitsUntilReservedValuesExpire(t *testing.T) {
 func TestSequenceStaysWithinTypeOfItsColumn(t *testing.T) {
 	t.Parallel()
 	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
-	for columnType, expected := range map[string]string{"serial": "ERROR 22003", "int GENERATED ALWAYS AS IDENTITY": "ERROR 2200H"} {
+	for _, columnType := range []string{"serial", "int GENERATED ALWAYS AS IDENTITY"} {
 		client.MustRun("CREATE TABLE items (id " + columnType + "); ALTER SEQUENCE items_id_seq AS bigint MAXVALUE 9000000000; SELECT setval('items_id_seq', 2147483647)")
-		client.Expect("INSERT INTO items DEFAULT VALUES", expected)
+		client.Expect("INSERT INTO items DEFAULT VALUES", "ERROR 22003")
 		client.MustRun("ALTER TABLE items ALTER id TYPE bigint")
 		client.Expect("SELECT nextval('items_id_seq') > 2147483647", "t")
 		client.MustRun("DROP TABLE items")

@@ -22,6 +22,9 @@ type statement struct {
 	cascades []string
 	// isRenamingSchema reports that entries move together into an empty schema, which creates no conflict of names.
 	isRenamingSchema bool
+	// deferredDefaults has, by column position, the defaults of a new table that may name the table or its sequences.
+	// It is nil outside CREATE TABLE.
+	deferredDefaults map[int]*pg.Node
 }
 
 var grantCommands = map[bool]string{true: "GRANT", false: "REVOKE"}
@@ -112,6 +115,7 @@ func (t *Transaction) Execute(ctx context.Context, node *pg.Node, evaluation *ex
 func (t *Transaction) executeOnce(ctx context.Context, node *pg.Node, evaluation *expr.Context, isAlone bool) error {
 	t.schema = t.host.ApplySearchPath(t.schema)
 	t.adoptEarlierAssignments()
+	t.addedForeignKeys = nil
 	s := &statement{Transaction: t, ctx: ctx, evaluation: evaluation, isAlone: isAlone}
 	previous := t.schema
 	err := s.executeNode(node)

@@ -96,6 +96,8 @@ type Transaction struct {
 	fenceRemovals []*metapb.FenceChange
 	// chosenVariants has the variants of functions that new definitions took from the catalog or the cluster version.
 	chosenVariants catalog.FunctionVariants
+	// addedForeignKeys has those of the latest statement.
+	addedForeignKeys []foreignKeyName
 	// settings is nil unless the transaction has changed those of the database.
 	settings *metapb.DatabaseSettings
 }

@@ -47,7 +47,8 @@ func (q *Queue) FollowRenames(schema *catalog.Catalog) {
 
 // FollowSchemaChange follows the transaction's own schema statement, which FollowRenames must precede. It matches by name,
 // so that no mode passes to another key with the same definition. newName is "" unless the statement is a rename.
-func (q *Queue) FollowSchemaChange(schema *catalog.Catalog, newName string) {
+// isNew identifies the keys that the statement has added, which may have the names of those that it has dropped.
+func (q *Queue) FollowSchemaChange(schema *catalog.Catalog, newName string, isNew func(*catalog.Reference) bool) {
 	var modes []constraintMode
 	for _, mode := range q.modes {
 		if mode.reference == nil {
@@ -55,7 +56,7 @@ func (q *Queue) FollowSchemaChange(schema *catalog.Catalog, newName string) {
 		} else if child, isTable := schema.GetEntry(mode.reference.Child.ID).(*catalog.Table); isTable {
 			key := cmp.Or(child.FindForeignKey(mode.reference.Name), child.FindForeignKey(newName))
 			for _, reference := range schema.ListReferences(child.GetKey()) {
-				if reference.ForeignKey == key {
+				if reference.ForeignKey == key && !isNew(reference) {
 					modes = append(modes, constraintMode{reference, mode.isDeferred})
 				}
 			}

@@ -219,7 +219,7 @@ func listConstraints(table *numberedTable) (constraints []constraint) {
 			kind = "p"
 		}
 		if key.index.IsConstraint {
-			constraints = append(constraints, constraint{key, firstKeyOID + key.index.ID, key.getName(), kind, key.index.Comment})
+			constraints = append(constraints, constraint{key, firstKeyOID + key.index.ID, key.getName(), kind, key.index.GetConstraintComment()})
 		}
 	}
 	for i, check := range table.Checks {

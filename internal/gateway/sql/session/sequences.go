@@ -52,6 +52,9 @@ func (h functionHost) GetNextValue(table *catalog.Table, position int) (int64, e
 		h.sequenceValues.lastID = column.GetSequenceID()
 		h.sequenceValues.record(column.GetSequenceID(), value)
 	}
+	if least, greatest := column.Type.GetIntegerRange(); value < least || value > greatest {
+		return 0, sqlerror.Newf(pgerrcode.NumericValueOutOfRange, "%s out of range", column.Type)
+	}
 	return value, nil
 }
 

@@ -50,7 +50,7 @@ func (t *Transaction) ChangeSchema(ctx context.Context, node *pg.Node, evaluatio
 	err = t.schemaChanges.Execute(t.GuardCommits(ctx), node, evaluation, isAlone)
 	t.schema = t.schemaChanges.GetCatalog()
 	if err == nil {
-		t.foreignKeys.FollowSchemaChange(t.schema, node.GetRenameStmt().GetNewname())
+		t.foreignKeys.FollowSchemaChange(t.schema, node.GetRenameStmt().GetNewname(), t.schemaChanges.IsForeignKeyNew)
 	}
 	// A retry would scan the table again, only to meet the same writers.
 	return !t.schemaChanges.RequiresNoWrites() || errors.Is(err, ddl.ErrChangedDuringLockWait), err

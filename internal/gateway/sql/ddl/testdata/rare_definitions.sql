@@ -21,3 +21,29 @@ SELECT ('a' COLLATE "C", 'b' COLLATE "default") = ('a', 'b'), ('a' COLLATE "C", 
 SELECT ('a' COLLATE "C", 1) = ('a' COLLATE "POSIX", 1)
 SELECT ('a' COLLATE "C", 1) IS DISTINCT FROM ('a' COLLATE "POSIX", 1)
 SELECT string_agg(v COLLATE "C", '' ORDER BY v COLLATE "POSIX") FROM (VALUES ('b'), ('a')) t (v)
+-- The sequence of an identity column can have another type, until the column's type changes.
+CREATE TABLE coupons (id int GENERATED ALWAYS AS IDENTITY, note text)
+ALTER SEQUENCE coupons_id_seq AS bigint
+SELECT seqtypid::regtype, seqmax FROM pg_sequence WHERE seqrelid = 'coupons_id_seq'::regclass
+INSERT INTO coupons (note) VALUES ('a')
+SELECT setval('coupons_id_seq', 3000000000)
+ALTER TABLE coupons ALTER id TYPE bigint
+INSERT INTO coupons (note) VALUES ('c')
+SELECT note, id > 3000000000 FROM coupons ORDER BY id
+ALTER SEQUENCE coupons_id_seq AS smallint RESTART 32767
+INSERT INTO coupons (note) VALUES ('d') RETURNING id
+INSERT INTO coupons (note) VALUES ('e')
+ALTER TABLE coupons ALTER id TYPE bigint
+SELECT seqtypid::regtype, seqmax FROM pg_sequence WHERE seqrelid = 'coupons_id_seq'::regclass
+DROP TABLE coupons
+-- A default can name a sequence of its own table, also one that hides a sequence later in the search path.
+CREATE TABLE tokens (early int DEFAULT nextval('tokens_id_seq'), id serial PRIMARY KEY, copy bigint DEFAULT currval('tokens_id_seq'))
+INSERT INTO tokens DEFAULT VALUES RETURNING *
+CREATE SCHEMA wallet; SET search_path = wallet, public
+CREATE TABLE tokens (id int GENERATED ALWAYS AS IDENTITY (START 50), copy bigint DEFAULT currval('tokens_id_seq'))
+INSERT INTO tokens DEFAULT VALUES RETURNING *
+DROP TABLE public.tokens, wallet.tokens; DROP SCHEMA wallet; RESET search_path
+CREATE TABLE tokens (id serial, other int DEFAULT nextval('tokens_other_seq'))
+CREATE TABLE tokens (id serial, other int DEFAULT nextval('tokens_id_seq') DEFAULT 1)
+CREATE TABLE tokens (id serial, other date DEFAULT nextval('tokens_id_seq'))
+SELECT to_regclass('tokens')

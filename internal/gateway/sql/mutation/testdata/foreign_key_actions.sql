@@ -77,6 +77,21 @@ ALTER TABLE mode_children DROP CONSTRAINT first_key
 INSERT INTO mode_children VALUES (4)
 ROLLBACK
 
+-- Nor does it pass to a key that takes the name within one statement. Other keys keep their modes.
+CREATE TABLE mode_orders (first_id int CONSTRAINT kept_key REFERENCES mode_parents DEFERRABLE, second_id int REFERENCES mode_parents DEFERRABLE)
+BEGIN
+SET CONSTRAINTS kept_key DEFERRED
+SET CONSTRAINTS mode_orders_second_id_fkey IMMEDIATE
+ALTER TABLE mode_orders DROP CONSTRAINT mode_orders_second_id_fkey, ADD FOREIGN KEY (second_id) REFERENCES mode_parents DEFERRABLE INITIALLY DEFERRED
+INSERT INTO mode_orders VALUES (5, 6)
+INSERT INTO mode_parents VALUES (5), (6)
+COMMIT
+BEGIN
+SET CONSTRAINTS kept_key DEFERRED
+ALTER TABLE mode_orders DROP first_id, ADD CONSTRAINT kept_key FOREIGN KEY (second_id) REFERENCES mode_parents DEFERRABLE
+INSERT INTO mode_orders VALUES (7)
+ROLLBACK
+
 -- The actions succeed only row by row.
 CREATE TABLE tasks (tenant_id int, member_id int, project_id int, number int, UNIQUE (tenant_id, number),
 	FOREIGN KEY (tenant_id, member_id) REFERENCES members ON UPDATE CASCADE, FOREIGN KEY (tenant_id, project_id) REFERENCES projects ON UPDATE CASCADE)

@@ -27,6 +27,11 @@ WITH RECURSIVE remaining (keys) AS (SELECT keys FROM index_keys WHERE indexrelid
 DROP VIEW index_keys
 COMMENT ON CONSTRAINT shelf_a_b_key ON shelf IS 'key'; COMMENT ON CONSTRAINT book_check ON book IS 'check'; COMMENT ON CONSTRAINT book_x_y_fkey ON book IS 'reference'
 SELECT conname, description, classoid = 'pg_constraint'::regclass, obj_description(c.oid, 'pg_constraint') FROM pg_constraint c JOIN pg_description ON objoid = c.oid WHERE conrelid IN ('book'::regclass, 'shelf'::regclass) ORDER BY 1
+SELECT obj_description('shelf_a_b_key'::regclass, 'pg_class')
+COMMENT ON INDEX shelf_a_b_key IS 'index'; COMMENT ON INDEX shelf_pkey IS 'primary index'
+SELECT conname, obj_description(oid, 'pg_constraint'), obj_description(conindid, 'pg_class') FROM pg_constraint WHERE conrelid = 'shelf'::regclass AND contype IN ('p', 'u') ORDER BY 1
+COMMENT ON CONSTRAINT shelf_a_b_key ON shelf IS NULL
+SELECT obj_description(oid, 'pg_constraint'), obj_description(conindid, 'pg_class') FROM pg_constraint WHERE conname = 'shelf_a_b_key'
 SET client_min_messages = warning
 CREATE TABLE a_table_whose_name_is_longer_than_the_limit_of_sixty_three_bytes_for_names (id serial)
 SELECT nextval(pg_get_serial_sequence('a_table_whose_name_is_longer_than_the_limit_of_sixty_three_bytes_for_names', 'id')), 'a_table_whose_name_is_longer_than_the_limit_of_sixty_three_bytes_for_names'::regclass
