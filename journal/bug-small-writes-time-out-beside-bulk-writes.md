@@ -13,4 +13,7 @@
   Deleting them took 3.1, 3.6 and 4.1 s, and 6.9, 5.6 and 5.7 s. Inserting 1,500 rows of 96 KB took 3.6, 3.6 and 4.8 s, and 6.3, 4.0 and 5.1 s. No idle machine was available.
 - **Failed attempt.** The wait for the window first had no timeout. `TestFastLoadOnSmallFileSystemsStopsNoStore` then got 58000 in place of 53100, probably because prepares that waited for space in turn left
   later ones unanswered. Like every wait before the log, it now ends after 5 s with the answer that the leader is overloaded, and the gateway repeats the prepare.
+- **Return.** [The adaptive window](bug-bulk-writes-are-bound-by-commit-latency.md) brought the bug back, as a developer of the store (a model) found: it widened to 32,768 keys while commands were cheap, and was full when
+  applying slowed. It now exceeds 6,000 keys only while a command takes at most twice as long as the fastest (`TestBulkWindowStaysNarrowWhileCommandsWaitForEachOther`). In alternating runs at loads of 38 to 84, the slowest
+  insert took over 1, over 1 and 0.79 s before, and 0.18, 0.54 and 0.19 s after. With 30 ms between stores, one run of large inserts took 0.8 s both before and after.
 - **Not bounded:** prepares below 64 KiB and 2,048 keys are logged at once, however many there are.

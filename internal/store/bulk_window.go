@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,9 @@ const (
 	bytesPerCost, importBytesPerCost = 512, 256
 	// A window adapts so that commands take about targetCommandTime. A fixed one would limit the keys per round trip.
 	targetCommandTime = 200 * time.Millisecond
+	// It exceeds initialWindowCost only while commands take at most maxQueuedTimeRatio times the fastest, and so wait for the
+	// network and not for each other. Otherwise a wide window gains nothing, and is full when applying suddenly slows.
+	maxQueuedTimeRatio = 2
 	// After idleWindowTimeout a window forgets its width, since the next commands may be slower for their cost.
 	idleWindowTimeout = time.Second
 	// A replica that is near its memory limit reports at least scarceMemoryPercent. Large commands then pause, so that it catches up.
@@ -59,12 +63,15 @@ type bulkWindow struct {
 	// shares, so that the others get the limit of their own time.
 	shares, turn            *semaphore.Weighted
 	costLimit, admittedCost atomic.Int64
-	releasedAt              atomic.Pointer[time.Time]
+	// fastestNanoseconds is the least time of a command since the window was idle.
+	fastestNanoseconds atomic.Int64
+	releasedAt         atomic.Pointer[time.Time]
 }
 
 func newBulkWindow() *bulkWindow {
 	w := &bulkWindow{shares: semaphore.NewWeighted(maxWindowCost), turn: semaphore.NewWeighted(1)}
 	w.costLimit.Store(initialWindowCost)
+	w.fastestNanoseconds.Store(math.MaxInt64)
 	return w
 }
 
@@ -95,6 +102,7 @@ func (w *bulkWindow) admitCommand(ctx context.Context, command []byte, isMemoryS
 	}
 	if releasedAt := w.releasedAt.Load(); releasedAt != nil && w.admittedCost.Load() == 0 && time.Since(*releasedAt) > idleWindowTimeout {
 		w.costLimit.Store(min(w.costLimit.Load(), initialWindowCost))
+		w.fastestNanoseconds.Store(math.MaxInt64)
 	}
 	share := int64(maxWindowCost)
 	if !isMemoryScarce() {
@@ -111,11 +119,22 @@ func (w *bulkWindow) admitCommand(ctx context.Context, command []byte, isMemoryS
 	}
 	startTime, precedingCost := time.Now(), w.admittedCost.Add(cost)
 	return func() {
-		// This much work would have taken targetCommandTime. Concurrent updates may replace each other.
-		affordableCost := precedingCost * int64(targetCommandTime) / max(int64(time.Since(startTime)), 1)
-		w.costLimit.Store(max(min(affordableCost, w.costLimit.Load()+cost, maxWindowCost), minWindowedCost))
+		w.adaptLimit(cost, precedingCost, max(int64(time.Since(startTime)), 1))
 		w.releasedAt.Store(new(time.Now()))
 		w.admittedCost.Add(-cost)
 		w.shares.Release(share)
 	}, nil
+}
+
+// adaptLimit follows a command that took nanoseconds, with precedingCost in the window. Concurrent updates may replace each other.
+func (w *bulkWindow) adaptLimit(cost, precedingCost, nanoseconds int64) {
+	fastest := min(w.fastestNanoseconds.Load(), nanoseconds)
+	w.fastestNanoseconds.Store(fastest)
+	limit := w.costLimit.Load() + cost
+	if nanoseconds > maxQueuedTimeRatio*fastest {
+		limit = min(limit, max(limit-2*cost, initialWindowCost))
+	}
+	// This much work would have taken targetCommandTime.
+	affordableCost := precedingCost * int64(targetCommandTime) / nanoseconds
+	w.costLimit.Store(max(min(affordableCost, limit, maxWindowCost), minWindowedCost))
 }

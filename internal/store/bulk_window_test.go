@@ -90,3 +90,14 @@ func TestResolutionsDoNotWaitBehindPrepares(t *testing.T) {
 		require.Equal(t, 1, fillWindow(s.getBulkWindow(1, resolution), resolution, false, 0))
 	})
 }
+
+func TestBulkWindowStaysNarrowWhileCommandsWaitForEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		window, large := newBulkWindow(), buildDeletion(storepb.TargetPrepareKeyCount)
+		initialCount := fillWindow(window, large, false, 2*time.Millisecond)
+		for range 10 {
+			fillWindow(window, large, false, 10*time.Millisecond)
+		}
+		require.Equal(t, initialCount, fillWindow(window, large, false, 10*time.Millisecond))
+	})
+}
