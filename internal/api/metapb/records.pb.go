@@ -421,8 +421,10 @@ type Table struct {
 	// Writers that used a version in [oldest_writable_version, version] may commit. 0 means version.
 	OldestWritableVersion uint64 `protobuf:"varint,6,opt,name=oldest_writable_version,json=oldestWritableVersion,proto3" json:"oldest_writable_version,omitempty"`
 	// is_object marks an entry without rows, such as a view or a role. Meta versions and names it like a table.
-	IsObject      bool        `protobuf:"varint,7,opt,name=is_object,json=isObject,proto3" json:"is_object,omitempty"`
-	WriteFence    *WriteFence `protobuf:"bytes,8,opt,name=write_fence,json=writeFence,proto3" json:"write_fence,omitempty"`
+	IsObject   bool        `protobuf:"varint,7,opt,name=is_object,json=isObject,proto3" json:"is_object,omitempty"`
+	WriteFence *WriteFence `protobuf:"bytes,8,opt,name=write_fence,json=writeFence,proto3" json:"write_fence,omitempty"`
+	// implicit_names has those of the row type and of the sequences of columns. Entries from older builds lack them, and may share them.
+	ImplicitNames []string `protobuf:"bytes,9,rep,name=implicit_names,json=implicitNames,proto3" json:"implicit_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -509,6 +511,13 @@ func (x *Table) GetIsObject() bool {
 func (x *Table) GetWriteFence() *WriteFence {
 	if x != nil {
 		return x.WriteFence
+	}
+	return nil
+}
+
+func (x *Table) GetImplicitNames() []string {
+	if x != nil {
+		return x.ImplicitNames
 	}
 	return nil
 }
@@ -677,8 +686,10 @@ type CatalogChange struct {
 	RetiredCounters map[string]uint64 `protobuf:"bytes,11,rep,name=retired_counters,json=retiredCounters,proto3" json:"retired_counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// defers_counter_deletion retires dropped_counters too, whatever their values. Both kinds are deleted when the GC watermark passes the commit.
 	DefersCounterDeletion bool `protobuf:"varint,20,opt,name=defers_counter_deletion,json=defersCounterDeletion,proto3" json:"defers_counter_deletion,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// No entry outside tables may have one of added_names, even among its implicit_names. From cluster version 3 on.
+	AddedNames    []string `protobuf:"bytes,21,rep,name=added_names,json=addedNames,proto3" json:"added_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogChange) Reset() {
@@ -765,6 +776,13 @@ func (x *CatalogChange) GetDefersCounterDeletion() bool {
 		return x.DefersCounterDeletion
 	}
 	return false
+}
+
+func (x *CatalogChange) GetAddedNames() []string {
+	if x != nil {
+		return x.AddedNames
+	}
+	return nil
 }
 
 // FenceChange sets or removes a WriteFence, and keeps the table's version.
@@ -1234,7 +1252,7 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\breplaced\x18\a \x01(\bR\breplaced\"+\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xa0\x02\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xc7\x02\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1246,7 +1264,8 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\x17oldest_writable_version\x18\x06 \x01(\x04R\x15oldestWritableVersion\x12\x1b\n" +
 	"\tis_object\x18\a \x01(\bR\bisObject\x127\n" +
 	"\vwrite_fence\x18\b \x01(\v2\x16.ordex.meta.WriteFenceR\n" +
-	"writeFence\"x\n" +
+	"writeFence\x12%\n" +
+	"\x0eimplicit_names\x18\t \x03(\tR\rimplicitNames\"x\n" +
 	"\n" +
 	"WriteFence\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\x12\x1c\n" +
@@ -1257,7 +1276,7 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\x12'\n" +
 	"\x05table\x18\x03 \x01(\v2\x11.ordex.meta.TableR\x05table\x12,\n" +
 	"\x12requires_no_writes\x18\x04 \x01(\bR\x10requiresNoWrites\x12%\n" +
-	"\x0escan_timestamp\x18\x05 \x01(\x04R\rscanTimestamp\"\x86\x04\n" +
+	"\x0escan_timestamp\x18\x05 \x01(\x04R\rscanTimestamp\"\xa7\x04\n" +
 	"\rCatalogChange\x12/\n" +
 	"\x06tables\x18\x01 \x03(\v2\x17.ordex.meta.TableChangeR\x06tables\x12\x1d\n" +
 	"\n" +
@@ -1268,7 +1287,9 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\x06fences\x18\n" +
 	" \x03(\v2\x17.ordex.meta.FenceChangeR\x06fences\x12Y\n" +
 	"\x10retired_counters\x18\v \x03(\v2..ordex.meta.CatalogChange.RetiredCountersEntryR\x0fretiredCounters\x126\n" +
-	"\x17defers_counter_deletion\x18\x14 \x01(\bR\x15defersCounterDeletion\x1aB\n" +
+	"\x17defers_counter_deletion\x18\x14 \x01(\bR\x15defersCounterDeletion\x12\x1f\n" +
+	"\vadded_names\x18\x15 \x03(\tR\n" +
+	"addedNames\x1aB\n" +
 	"\x14RetiredCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x95\x01\n" +

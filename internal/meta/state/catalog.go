@@ -59,6 +59,9 @@ func (s *state) checkCatalogChange(request *metapb.CatalogChange, snapshot uint6
 	if name := findDuplicateName(next); name != "" {
 		return nil, &refusal{metapb.Outcome_OUTCOME_NAME_TAKEN, name}
 	}
+	if holder := findAddedNameHolder(catalog, request); holder != nil {
+		return nil, &refusal{metapb.Outcome_OUTCOME_TABLE_CHANGED, holder.Name}
+	}
 	if err := s.diffIndexes(change, collectIndexIDs(catalog), collectIndexIDs(next), request.SplitKeys); err != nil {
 		return nil, &refusal{metapb.Outcome_OUTCOME_INVALID, err.Error()}
 	}
@@ -129,6 +132,31 @@ func findDuplicateName(catalog *feed.Catalog) string {
 		}
 	}
 	return ""
+}
+
+// findAddedNameHolder returns an entry that request leaves alone and that has one of its added names, or nil.
+func findAddedNameHolder(catalog *feed.Catalog, request *metapb.CatalogChange) *metapb.Table {
+	if len(request.AddedNames) == 0 {
+		return nil
+	}
+	isAdded, isChanged := map[string]bool{}, map[uint32]bool{}
+	for _, name := range request.AddedNames {
+		isAdded[name] = true
+	}
+	for _, table := range request.Tables {
+		isChanged[table.TableId] = true
+	}
+	for _, table := range catalog.Tables {
+		if isChanged[table.Id] {
+			continue
+		}
+		for name := range table.IterateNames {
+			if isAdded[name] {
+				return table
+			}
+		}
+	}
+	return nil
 }
 
 func (s *state) applyCounterChanges(change *catalogChange) {

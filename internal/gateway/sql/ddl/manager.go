@@ -201,8 +201,10 @@ func (m *Manager) buildEditChange(ctx context.Context, snapshot *kv.Snapshot, ta
 	if err := edit.apply(schema, next); err != nil {
 		return nil, err
 	}
-	change, err := newTableChange(current, next, edit.keepsWriters)
-	return &metapb.CatalogChange{Tables: []*metapb.TableChange{change}}, err
+	tableChange, err := newTableChange(current, next, edit.keepsWriters)
+	change := &metapb.CatalogChange{Tables: []*metapb.TableChange{tableChange}}
+	m.guardNames(change, listAddedNames(change, []catalog.Entry{current}))
+	return change, err
 }
 
 // keepsNames reports whether next, a later version of previous, has its name and those of its columns.
@@ -240,6 +242,7 @@ func newTableChange(previous, next *catalog.Table, keepsWriters bool) (*metapb.T
 	definition, err := next.EncodeDescriptor()
 	change.TableId = next.ID
 	change.Table = &metapb.Table{Id: next.ID, Name: next.GetKey(), Version: change.ExpectedVersion + 1, Definition: definition}
+	change.Table.ImplicitNames = catalog.ListImplicitNames(next)
 	if keepsWriters && previous != nil {
 		change.Table.OldestWritableVersion = cmp.Or(previous.OldestWritableVersion, previous.Version)
 	}

@@ -25,6 +25,7 @@ func (c objectChange) encode() (change *metapb.TableChange, err error) {
 	}
 	if c.working != nil {
 		change.Table = &metapb.Table{Id: change.TableId, Name: c.working.GetKey(), Version: change.ExpectedVersion + 1, IsObject: true}
+		change.Table.ImplicitNames = catalog.ListImplicitNames(c.working)
 		if isPublicSchema(c.committed) && isPublicSchema(c.working) {
 			// A transaction that adds a member needs only the name. A rename or a drop still fails it.
 			change.Table.OldestWritableVersion = 1

@@ -78,7 +78,7 @@ func (t *Transaction) listUsedObjects() map[uint32]*catalog.Object {
 }
 
 // checkRequirements fails if a transaction that is committed in later has removed an object that the changes require, requires one that
-// they remove, or has taken one of their names that meta does not compare.
+// they remove, or has taken one of their names, where either use of the name is implicit.
 func (t *Transaction) checkRequirements(later *catalog.Catalog) (err error) {
 	for id, object := range t.listUsedObjects() {
 		if (objectChange{committed: object, working: later.GetObject(id)}).isRemoval() {
@@ -116,9 +116,11 @@ func hasImplicitName(owner, other catalog.Entry) bool {
 	return isTable && slices.ContainsFunc(table.ListSequenceObjects(), func(sequence *catalog.Object) bool { return slices.Contains(names, sequence.GetKey()) })
 }
 
-// guardRequirements is checkRequirements for the latest catalog, and makes meta refuse change if a later commit adds or removes a requirement.
+// guardRequirements is checkRequirements for the latest catalog, and makes meta refuse change if a later commit adds or removes a requirement,
+// or takes one of its names.
 func (t *Transaction) guardRequirements(change *metapb.CatalogChange) error {
-	ctx, used := t.manager.client.Context(), t.listUsedObjects()
+	ctx, used, addedNames := t.manager.client.Context(), t.listUsedObjects(), t.listAddedNames(change)
+	t.manager.guardNames(change, addedNames)
 	var removals []*metapb.TableChange
 	for _, stored := range change.Tables {
 		pending := t.objectChanges[stored.TableId]
@@ -134,7 +136,7 @@ func (t *Transaction) guardRequirements(change *metapb.CatalogChange) error {
 		}
 		removals = append(removals, stored)
 	}
-	if len(used)+len(removals) == 0 {
+	if len(used)+len(removals)+len(addedNames) == 0 {
 		return nil
 	}
 	return t.manager.withSnapshot(ctx, func(reader *kv.Reader) error {

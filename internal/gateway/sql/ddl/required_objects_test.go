@@ -17,7 +17,7 @@ func TestCreatorsInOneSchemaDoNotConflict(t *testing.T) {
 	second.MustRun("GRANT USAGE ON SCHEMA shop TO PUBLIC")
 	first.Expect("INSERT INTO shop.orders DEFAULT VALUES; COMMIT", "INSERT 0 1\nCOMMIT")
 
-	// Meta does not know the names of row types, or of the sequences of columns.
+	// Row types and the sequences of columns are no entries of their own.
 	for _, pair := range [][2]string{
 		{"CREATE TABLE shop.a (id serial)", "CREATE SEQUENCE shop.a_id_seq"}, {"CREATE TYPE shop.b AS ENUM ()", "CREATE TABLE shop.b (id int)"},
 		{"CREATE TABLE c_id_seq (id int)", "CREATE TABLE c (id serial)"},

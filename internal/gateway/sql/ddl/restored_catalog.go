@@ -265,5 +265,8 @@ func (r *restoredCatalog) buildChange(s *statement, snapshot *kv.Snapshot) (*met
 	} else if len(change.Tables) == 0 {
 		return nil, errs
 	}
+	if errs == nil {
+		s.manager.guardNames(change, listAddedNames(change, schema.ListEntries()))
+	}
 	return change, errs
 }
