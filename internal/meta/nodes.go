@@ -39,7 +39,7 @@ func (l *leader) listPeers() map[string]transport.Caller {
 	}
 	for gatewayID, conn := range l.gateways.getConns() {
 		if !l.gateways.hasExited(gatewayID, time.Now()) {
-			peers["gateway "+conn.GetRemoteAddress()] = conn
+			peers[metapb.GatewayNamePrefix+conn.GetRemoteAddress()] = conn
 		}
 	}
 	return peers

@@ -193,3 +193,30 @@ func TestDataAndBackupsOfVersion2OpenAfterKill(t *testing.T) {
 		checkItemConstraints(client)
 	}
 }
+
+// The version is then only in the log, since meta has written no checkpoint yet.
+func TestOldMetaMemberExitsRightAfterUpgrade(t *testing.T) {
+	c := startLoadedCluster(t)
+	restartAll := func(binary string) {
+		c.KillProcesses()
+		for _, process := range c.GetProcesses() {
+			process.Command[0] = binary
+		}
+	}
+	restartAll(c.newBinary)
+	c.waitUntilHealthy()
+	runCommand(t, c.DataDirectory, c.newBinary, "admin", "upgrade", "--data-dir", ".")
+	restartAll(c.oldBinary)
+	for _, member := range c.Metas {
+		require.NoError(t, member.Start())
+	}
+	// The members that have not learned of the command's commit may then be left without a leader.
+	require.Eventually(t, func() bool {
+		return slices.ContainsFunc(c.Metas, func(member *cluster.Process) bool {
+			return !member.IsRunning() && strings.Contains(cluster.ReadLogExcerpt(member.LogPath), "written by a newer version")
+		})
+	}, sqltest.Timeout, 100*time.Millisecond)
+	restartAll(c.newBinary)
+	c.waitUntilHealthy()
+	sqltest.Connect(t, c.DSNs[0]).Expect("SELECT sum(balance), (SELECT count(*) FROM items) FROM accounts", "0|18462")
+}

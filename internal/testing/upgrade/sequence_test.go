@@ -2,6 +2,9 @@ package upgrade
 
 import (
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 )
@@ -26,4 +29,32 @@ func TestSequenceChangeFailsAfterNextvalOnOldGateway(t *testing.T) {
 	old.Expect("SELECT nextval('altered_numbers')", "1")
 	migrator.Expect("COMMIT", "ERROR 40001")
 	migrator.Expect("SELECT nextval('altered_numbers') > 1", "t")
+}
+
+func TestSequenceIsNotSetFromTableThatOldGatewayCanWrite(t *testing.T) {
+	c := startLoadedCluster(t)
+	c.restartInTurn(c.newBinary, c.Gateways[0])
+	migrator, old := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
+	const assignment = "SELECT setval('tickets_id_seq', (SELECT max(id) FROM tickets))"
+	const restart = "BEGIN; ALTER SEQUENCE tickets_id_seq RESTART"
+	migrator.MustRun("CREATE TABLE tickets (id serial)")
+	old.MustRun("INSERT INTO tickets DEFAULT VALUES")
+	old.MustRun("BEGIN; INSERT INTO tickets DEFAULT VALUES")
+	migrator.MustRun(restart)
+	migrator.Expect(assignment, "ERROR 55000")
+	migrator.MustRun("ROLLBACK")
+	old.Expect("COMMIT", "COMMIT")
+
+	migrator.Expect(assignment, "2")
+	migrator.MustRun(restart + "; SELECT setval('tickets_id_seq', 10); COMMIT")
+	migrator.MustRun("BEGIN; TRUNCATE tickets RESTART IDENTITY; INSERT INTO tickets VALUES (20)")
+	migrator.Expect(assignment+"; COMMIT", "20\nCOMMIT")
+
+	old.MustRun("INSERT INTO tickets DEFAULT VALUES")
+	c.restartInTurn(c.newBinary, c.Gateways[1])
+	// Meta lists the stopped gateway for some seconds.
+	require.Eventually(t, func() bool {
+		migrator.MustRun("ROLLBACK")
+		return migrator.Run(restart+"; "+assignment+"; COMMIT") == "BEGIN\nALTER SEQUENCE\n21\nCOMMIT"
+	}, sqltest.Timeout, 100*time.Millisecond)
 }

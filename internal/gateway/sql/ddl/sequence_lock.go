@@ -7,7 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
@@ -165,11 +168,11 @@ func (t *Transaction) checkOpenUsers(ctx context.Context, target *catalog.Object
 			return err
 		}
 	}
-	switch {
-	case lock.usersEndTimestamp == 0:
+	if lock.usersEndTimestamp == 0 {
 		return newConcurrentChangeError(target)
-	case lock.usersEndTimestamp <= read.Timestamp:
-		return nil
+	}
+	if err := t.checkOlderGateways(ctx, target, read); err != nil || lock.usersEndTimestamp <= read.Timestamp {
+		return err
 	}
 	callContext, cancel := context.WithTimeout(ctx, t.manager.client.UnavailableTimeout)
 	defer cancel()
@@ -181,6 +184,39 @@ func (t *Transaction) checkOpenUsers(ctx context.Context, target *catalog.Object
 		return newConcurrentChangeError(target)
 	}
 	return errors.Join(newConcurrentChangeError(target), ErrOutdatedAssignment)
+}
+
+// checkOlderGateways refuses a setval that relies on read while a gateway of version 2 can add rows to its tables. Such a gateway
+// neither lists the users of a sequence nor waits for its lock.
+func (t *Transaction) checkOlderGateways(ctx context.Context, target *catalog.Object, read *QueryRead) error {
+	mayGainRows := func(tableID uint32) bool {
+		change := t.changes[tableID]
+		return change == nil || change.committed != nil && !change.isTruncated &&
+			(change.keepsWriters || change.lockTimestamp == 0 || change.lockTimestamp > read.Timestamp)
+	}
+	client := t.manager.client
+	if client.Node.GetClusterVersion() >= version.Integrity || !slices.ContainsFunc(read.TableIDs, mayGainRows) {
+		return nil
+	}
+	callContext, cancel := context.WithTimeout(ctx, client.UnavailableTimeout)
+	defer cancel()
+	listing, err := client.Meta.ListNodes(callContext)
+	if err != nil {
+		return route.ConvertMetaError(ctx, err)
+	}
+	for _, node := range listing.Nodes {
+		switch {
+		case !node.IsGateway() || version.Cluster(node.NewestVersion) >= version.Integrity:
+		case node.NewestVersion == 0:
+			return newConcurrentChangeError(target)
+		default:
+			return sqlerror.Newf(pgerrcode.ObjectNotInPrerequisiteState,
+				`cannot alter sequence "%s" and set it from a table in one transaction while %s runs an older build`, target.Name, node.Name).
+				WithDetail("That gateway does not wait for the lock of a sequence, so values could repeat.").
+				WithHint("Upgrade all gateways, and run the transaction again.")
+		}
+	}
+	return nil
 }
 
 // stopAlteredSequence is stopSequence for ALTER SEQUENCE. It first waits for the lock of the table that stores the sequence, whose
