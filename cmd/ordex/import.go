@@ -88,9 +88,11 @@ func registerCopyFlags(flags *pflag.FlagSet) (listOptions func() []copyformat.Op
 
 func runImport(command *cobra.Command, options importer.Options, files []string) error {
 	ctx, startTime := command.Context(), time.Now()
-	if err := importer.CheckTable(ctx, options); err != nil {
+	columnCount, err := importer.CheckTable(ctx, options)
+	if err != nil {
 		return err
 	}
+	options.ColumnCount = columnCount
 	input, err := importer.ScanFiles(ctx, options, files)
 	if err != nil {
 		return err

@@ -44,7 +44,9 @@ type Options struct {
 	DSNs  []string
 	Table string
 	// Columns lists the columns of the input, by default all.
-	Columns     []string
+	Columns []string
+	// ColumnCount is their number. If it is 1, ScanFiles counts an empty line as a row.
+	ColumnCount int
 	CopyOptions []copyformat.Option
 	// ShardCount clients import together, each with its own input. Shard 0 also drives the job.
 	ShardIndex, ShardCount int

@@ -120,7 +120,7 @@ func TestImport(t *testing.T) {
 		"files": testFiles, "formats": testFormats, "defaults": testDefaults, "bad_input": testBadInput,
 		"shards": testShards, "resume": testResumeAndCancel, "concurrent_change": testConcurrentChange,
 		"foreign_keys": testForeignKeys, "removed_parent": testRemovedParent, "empty_files": testEmptyFiles, "schemas": testSchemas,
-		"standalone_sequences": testStandaloneSequences, "concurrent_grant": testConcurrentGrantAndComment,
+		"standalone_sequences": testStandaloneSequences, "concurrent_grant": testConcurrentGrantAndComment, "only_nulls": testOnlyNulls,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c) })
 	}
@@ -312,4 +312,13 @@ func testEmptyFiles(t *testing.T, c *cluster.Cluster) {
 	_, err = Run(t.Context(), f.options, input)
 	require.NoError(t, err)
 	f.expectRows(10)
+}
+
+func testOnlyNulls(t *testing.T, c *cluster.Cluster) {
+	f := newFixture(t, c, "CREATE TABLE @ (amount int)")
+	var err error
+	f.options.ColumnCount, err = CheckTable(t.Context(), f.options)
+	require.NoError(t, err)
+	require.NoError(t, f.importContents("\n\n\n", "\r\n"))
+	f.expect("SELECT count(*), count(amount) FROM @", "4|0")
 }

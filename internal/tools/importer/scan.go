@@ -64,7 +64,7 @@ func ScanFiles(ctx context.Context, options Options, names []string) (Input, err
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(options.GetConnectionCount())
 	for index, file := range files {
-		group.Go(func() error { return scans[index].read(ctx, file, config, &sample, onRead) })
+		group.Go(func() error { return scans[index].read(ctx, file, config, options.ColumnCount, &sample, onRead) })
 	}
 	if err := group.Wait(); err != nil {
 		return Input{}, sqlclient.ExplainError(err)
@@ -88,7 +88,7 @@ func ScanFiles(ctx context.Context, options Options, names []string) (Input, err
 	return input, nil
 }
 
-func (s *fileScan) read(ctx context.Context, file *inputFile, config *copyformat.Config, sample *rowSample, onRead func(int)) error {
+func (s *fileScan) read(ctx context.Context, file *inputFile, config *copyformat.Config, columnCount int, sample *rowSample, onRead func(int)) error {
 	stored, err := file.openBytes(ctx, 0, file.sizeBytes)
 	if err != nil {
 		return err
@@ -112,12 +112,14 @@ func (s *fileScan) read(ctx context.Context, file *inputFile, config *copyformat
 		if err != nil {
 			return err
 		}
+		if len(row) > 0 || columnCount == 1 {
+			s.rowCount++
+			sample.offer(row)
+		}
 		// At the end of a part, an empty line would be taken for a trailing one.
 		if len(row) == 0 {
 			continue
 		}
-		s.rowCount++
-		sample.offer(row)
 		if end, lineCount := splitter.GetPosition(); end-partStart >= partBytes && end < file.sizeBytes && !isCompressed {
 			s.parts = append(s.parts, newPlainPart(file, partStart, end, lineOffset, config.IsBinary()))
 			partStart, lineOffset = end, lineCount

@@ -119,12 +119,19 @@ func (s *session) getStatus(ctx context.Context, jobID uint64, shardIndex int) (
 	return result, err
 }
 
-// CheckTable fails if an import cannot start. It spares the user a long sampling pass before such an error.
-func CheckTable(ctx context.Context, options Options) error {
+// CheckTable fails if an import cannot start. It spares the user a long sampling pass before such an error, and returns
+// Options.ColumnCount.
+func CheckTable(ctx context.Context, options Options) (columnCount int, err error) {
 	checker := &session{dsns: options.DSNs}
 	defer checker.close()
-	_, err := checker.query(ctx, fmt.Sprintf("SELECT %s FROM %s LIMIT 0", cmp.Or(quoteNames(options.Columns), "*"), quoteTable(options.Table)))
-	return sqlclient.ExplainError(err)
+	text := fmt.Sprintf("SELECT %s FROM %s LIMIT 0", cmp.Or(quoteNames(options.Columns), "*"), quoteTable(options.Table))
+	err = checker.run(ctx, func() error {
+		result := checker.connection.ExecParams(ctx, text, nil, nil, nil, nil)
+		columnCount = len(result.FieldDescriptions())
+		_, err := result.Close()
+		return err
+	})
+	return columnCount, sqlclient.ExplainError(err)
 }
 
 // Cancel ends the open import into a table, and returns its job ID, or 0 if there is none.
