@@ -104,6 +104,7 @@ func (t *Table) buildExpression(expression *IndexExpression) expr.Expr {
 func (t *Table) checkIndexExpressions() (err error) {
 	for i := 0; i < len(t.Indexes) && err == nil; i++ {
 		err = t.Indexes[i].EditExpressions(func(expression *IndexExpression, _ bool) error {
+			expression.restoreNegativeScales()
 			_, err := expression.Tree.Build(t.ListColumnTypes())
 			return err
 		})
