@@ -194,7 +194,7 @@ func TestDataAndBackupsOfVersion2OpenAfterKill(t *testing.T) {
 	}
 }
 
-// The version is then only in the log, since meta has written no checkpoint yet.
+// The version is then usually only in the log, since meta has written no checkpoint yet.
 func TestOldMetaMemberExitsRightAfterUpgrade(t *testing.T) {
 	c := startLoadedCluster(t)
 	restartAll := func(binary string) {
@@ -213,7 +213,8 @@ func TestOldMetaMemberExitsRightAfterUpgrade(t *testing.T) {
 	// The members that have not learned of the command's commit may then be left without a leader.
 	require.Eventually(t, func() bool {
 		return slices.ContainsFunc(c.Metas, func(member *cluster.Process) bool {
-			return !member.IsRunning() && strings.Contains(cluster.ReadLogExcerpt(member.LogPath), "written by a newer version")
+			log := cluster.ReadLogExcerpt(member.LogPath)
+			return !member.IsRunning() && (strings.Contains(log, "written by a newer version") || strings.Contains(log, "has been upgraded to version 3"))
 		})
 	}, sqltest.Timeout, 100*time.Millisecond)
 	restartAll(c.newBinary)

@@ -40,8 +40,9 @@ func TestSequenceIsNotSetFromTableThatOldGatewayCanWrite(t *testing.T) {
 	migrator.MustRun("CREATE TABLE tickets (id serial)")
 	old.MustRun("INSERT INTO tickets DEFAULT VALUES")
 	old.MustRun("BEGIN; INSERT INTO tickets DEFAULT VALUES")
+	// The error is 40001 if a gateway is slow to describe itself.
 	migrator.MustRun(restart)
-	migrator.Expect(assignment, "ERROR 55000")
+	require.Contains(t, []string{"ERROR 55000", "ERROR 40001"}, migrator.Run(assignment))
 	migrator.MustRun("ROLLBACK")
 	old.Expect("COMMIT", "COMMIT")
 
