@@ -108,6 +108,22 @@ func TestAggregateThatCanFailMayPrecedeItsInnerJoin(t *testing.T) {
 	}))
 }
 
+func TestFilterAndHavingThatCanFailAllowGroupingBeforeInnerJoin(t *testing.T) {
+	for _, query := range []string{
+		"SELECT p.name, count(*) FILTER (WHERE l.price_cents / l.quantity > 5) FROM products p JOIN line_items l ON l.product_id = p.id GROUP BY p.id",
+		"SELECT p.name, count(*) FROM products p JOIN line_items l ON l.product_id = p.id GROUP BY p.id HAVING 100 / sum(l.quantity) > 0",
+	} {
+		statement, err := buildStatement(loadCatalog(t), query+" ORDER BY 2 DESC LIMIT 5")
+		require.NoError(t, err, query)
+		first := findStep(statement.Plan.Steps, func(step plan.Step) bool {
+			_, isAggregate := step.(*plan.Aggregate)
+			scan, isScan := step.(*plan.Lookup)
+			return isAggregate || isScan && scan.IndexName == "products_pkey"
+		})
+		assert.IsType(t, &plan.Aggregate{}, first, query)
+	}
+}
+
 func TestGuardsOfEndlessRecursionReadNoCrossProduct(t *testing.T) {
 	statement, err := buildStatement(loadCatalog(t), `WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers)
 		SELECT n FROM numbers JOIN orders a ON a.id = n JOIN orders b ON b.id = n + 1 WHERE a.customer_id + b.customer_id > 38000 LIMIT 1`)

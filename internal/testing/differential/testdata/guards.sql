@@ -56,6 +56,12 @@ SELECT p.id, avg(price / quantity) FILTER (WHERE price / quantity > 1) FROM gd_p
 SELECT p.id, name, sum(price * quantity) FROM gd_products p JOIN gd_items ON product_id = p.id GROUP BY p.id ORDER BY 3 DESC, 1 LIMIT 3;
 SELECT p.id, name, sum(price / quantity) FROM gd_products p JOIN gd_items ON product_id = p.id GROUP BY p.id ORDER BY 3 DESC, 1 LIMIT 3;
 SELECT p.id, name, sum(price / quantity) FILTER (WHERE quantity > 0), count(DISTINCT price * quantity) FROM gd_products p JOIN gd_items ON product_id = p.id GROUP BY p.id ORDER BY 3 DESC, 1 LIMIT 3;
+SELECT p.id, name, count(*) FILTER (WHERE price * quantity > 2000), sum(price * quantity) FILTER (WHERE price * quantity > 0) FROM gd_products p JOIN gd_items ON product_id = p.id GROUP BY p.id ORDER BY 3 DESC, 1 LIMIT 3;
+SELECT p.id, name, count(*) FILTER (WHERE price / quantity > 100) FROM gd_products p JOIN gd_items ON product_id = p.id GROUP BY p.id ORDER BY 3 DESC, 1 LIMIT 3;
+SELECT p.id, name, sum(price) FROM gd_products p JOIN gd_items ON product_id = p.id GROUP BY p.id HAVING max(price) * max(quantity) > 4900 AND count(*) > 1 ORDER BY 3 DESC, 1 LIMIT 3;
+SELECT p.id, name, sum(price) FROM gd_products p JOIN gd_items ON product_id = p.id GROUP BY p.id HAVING 100 / (p.id + 1) > 10 + min(quantity) ORDER BY 3 DESC, 1 LIMIT 3;
+SELECT p.id, name, sum(price) FROM gd_products p JOIN gd_items ON product_id = p.id GROUP BY p.id HAVING 1 / min(quantity) > 5 ORDER BY 3 DESC, 1 LIMIT 3;
+SELECT p.id, name, sum(price / quantity) FROM gd_products p JOIN gd_items ON product_id = p.id GROUP BY p.id HAVING sum(price / quantity) < 0 ORDER BY 3 DESC, 1 LIMIT 3;
 
 -- A subquery reads NULL for a key outside the grouping set.
 SELECT id, (SELECT kind FROM gd_rules r WHERE r.id = u.id) IN (SELECT kind FROM gd_rules), count(*) FROM gd_users u WHERE id < 4 GROUP BY ROLLUP (id) ORDER BY id;

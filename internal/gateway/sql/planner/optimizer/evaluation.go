@@ -50,10 +50,6 @@ func (g *joinGraph) readsFailingSlot(slots logical.SlotSet) bool {
 	return slots.Intersects(*g.failingSlots)
 }
 
-func (g *joinGraph) canExpressionsFail(expressions ...expr.Expr) bool {
-	return slices.ContainsFunc(expressions, expr.CanFail) || g.readsFailingSlot(logical.GetInputSlots(expressions...))
-}
-
 // isVolatilePerRow reports whether relation is volatile and runs for each input row. An uncorrelated one runs once.
 func isVolatilePerRow(relation *logical.Relation) bool {
 	if !relation.IsVolatile() {

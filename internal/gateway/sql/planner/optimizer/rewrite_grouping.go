@@ -77,22 +77,32 @@ func (e earlyGrouping) splitCall(call plan.AggregateCall) expr.Expr {
 }
 
 func (e earlyGrouping) addPhases(call plan.AggregateCall, innerName, outerName string) expr.Expr {
-	// An error counts only if the join keeps its group.
-	var caughtErrors []expr.Expr
-	deferError := func(operand, filter expr.Expr) expr.Expr {
-		if operand == nil || !expr.CanFail(operand) {
-			return operand
-		}
-		caughtErrors = append(caughtErrors, e.addAggregate(e.inner, "min", &logical.DeferredError{Operand: operand, ReturnsError: true}, filter))
-		return &logical.DeferredError{Operand: operand}
-	}
-	filter := deferError(call.Filter, nil)
-	argument := deferError(call.Function.Argument, filter)
+	argument, filter, caught := e.deferCallErrors(e.inner, call)
 	var outerFilter expr.Expr
-	if len(caughtErrors) > 0 {
-		outerFilter = requireBuilt(logical.NewErrorCheck(requireBuilt(expr.NewFunction("coalesce", caughtErrors))))
+	if caught != nil {
+		// An error counts only if the join keeps its group.
+		outerFilter = requireBuilt(logical.NewErrorCheck(caught))
 	}
 	return e.addAggregate(e.outer, outerName, e.addAggregate(e.inner, innerName, argument, filter), outerFilter)
+}
+
+// deferCallErrors returns the argument and the filter of call in forms without data exceptions, and adds aggregates for
+// those to groups. caught is the error of a group, and is nil if call cannot fail.
+func (o *optimizer) deferCallErrors(groups *logical.Query, call plan.AggregateCall) (argument, filter, caught expr.Expr) {
+	var caughtErrors []expr.Expr
+	deferError := func(operand, filter expr.Expr) expr.Expr {
+		if !expr.CanFail(operand) {
+			return operand
+		}
+		caughtErrors = append(caughtErrors, o.addAggregate(groups, "min", &logical.DeferredError{Operand: operand, ReturnsError: true}, filter))
+		return &logical.DeferredError{Operand: operand}
+	}
+	filter = deferError(call.Filter, nil)
+	argument = deferError(call.Function.Argument, filter)
+	if len(caughtErrors) > 0 {
+		caught = requireBuilt(expr.NewFunction("coalesce", caughtErrors))
+	}
+	return argument, filter, caught
 }
 
 func (o *optimizer) addAggregate(query *logical.Query, name string, argument, filter expr.Expr) expr.Expr {

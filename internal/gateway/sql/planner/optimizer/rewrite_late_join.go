@@ -36,43 +36,77 @@ func (g *joinGraph) rewriteLateJoin(node *joinNode) *logical.Query {
 		return nil
 	}
 	// The group keys, the aggregates and HAVING now also see the rows that the join drops.
-	canFilterFail := func(call plan.AggregateCall) bool { return expr.CanFail(call.Filter) }
-	if g.readsFailingSlot(needed) || slices.ContainsFunc(inner.Aggregates, canFilterFail) || g.canExpressionsFail(g.query.Having...) {
+	if g.readsFailingSlot(needed) || g.readsFailingSlot(logical.GetInputSlots(g.query.Having...)) {
 		return nil
 	}
 	removeGrouping(outer)
-	outer.Conditions = slices.Concat(lateConditions, outer.Conditions)
 	outer.Relations = slices.DeleteFunc(outer.Relations, func(r *logical.Relation) bool { return slices.Contains(inner.Relations, r) })
 	outer.Relations = append(outer.Relations, groups, node.Relation)
 	outer.Definitions = slices.DeleteFunc(outer.Definitions, func(d logical.Definition) bool { return slices.Contains(inner.Definitions, d) })
-	if !g.deferAggregateErrors(inner, &logical.Query{Relations: []*logical.Relation{node.Relation}, Conditions: lateConditions}) {
+	join := &logical.Query{Relations: []*logical.Relation{node.Relation}, Conditions: lateConditions}
+	if !g.deferAggregateErrors(inner, join) {
 		return nil
 	}
+	having, isPossible := g.deferHavingErrors(inner, join, outer.Conditions)
+	if !isPossible {
+		return nil
+	}
+	outer.Conditions = slices.Concat(lateConditions, having)
 	return outer
 }
 
-// deferAggregateErrors makes an argument of the aggregates of groups fail only in a group for which join has a row. The test
+// deferHavingErrors makes the terms of having fail only in a group for which join has a row, and keeps them from dropping
+// a group before its error is raised. It returns the terms that it has not moved into groups.
+func (g *joinGraph) deferHavingErrors(groups, join *logical.Query, having []expr.Expr) (remaining []expr.Expr, isPossible bool) {
+	canFail := slices.ContainsFunc(having, expr.CanFail)
+	if len(having) == 0 || !canFail && len(groups.Having) == 0 {
+		return having, true
+	}
+	var results logical.SlotSet
+	results.AddColumns(groups.GroupKeys)
+	for _, call := range groups.Aggregates {
+		results.Add(call.Slot)
+	}
+	// One term can guard another, so they stay together.
+	condition := requireBuilt(expr.NewAnd(having...))
+	if !results.ContainsAll(logical.GetInputSlots(condition)) {
+		return having, !canFail
+	}
+	if canFail {
+		g.raiseErrorIfJoined(groups, join, &logical.DeferredError{Operand: condition, ReturnsError: true})
+		condition = &logical.DeferredError{Operand: condition}
+	}
+	checks := requireBuilt(expr.NewAnd(groups.Having...))
+	groups.Having = []expr.Expr{requireBuilt(expr.NewCase(nil, []expr.Expr{checks}, []expr.Expr{condition}, expr.NewBoolean(false)))}
+	return nil, true
+}
+
+// raiseErrorIfJoined raises caught, the error of a group, if join has a row for that group.
+func (g *joinGraph) raiseErrorIfJoined(groups, join *logical.Query, caught expr.Expr) {
+	match, _ := g.slots.Clone(join)
+	match.Conditions = append(match.Conditions, &expr.NullTest{Operand: caught, IsNegated: true})
+	groups.Relations = append(groups.Relations, &logical.Relation{Join: plan.First, Query: match})
+	groups.Having = append(groups.Having, requireBuilt(logical.NewErrorCheck(g.slots.Define(match, "error", caught))))
+	g.adoptQuery(match)
+}
+
+// deferAggregateErrors makes an argument or a filter of the aggregates of groups fail only in a group for which join has a row. The test
 // is part of groups, since a limit may keep a group from the join. It reports whether that is possible.
 func (g *joinGraph) deferAggregateErrors(groups, join *logical.Query) bool {
 	calls := groups.Aggregates
 	groups.Aggregates = slices.Clone(calls)
 	for i, call := range calls {
-		argument := call.Function.Argument
-		if !expr.CanFail(argument) {
-			continue
-		}
-		if call.Function.DependsOnOrder() {
+		if call.Function.DependsOnOrder() && expr.CanFail(call.Function.Argument) {
 			return false
 		}
+		argument, filter, caught := g.deferCallErrors(groups, call)
+		if caught == nil {
+			continue
+		}
 		function := *call.Function
-		function.Argument = &logical.DeferredError{Operand: argument}
-		groups.Aggregates[i].Function = &function
-		caught := g.addAggregate(groups, "min", &logical.DeferredError{Operand: argument, ReturnsError: true}, call.Filter)
-		match, _ := g.slots.Clone(join)
-		match.Conditions = append(match.Conditions, &expr.NullTest{Operand: caught, IsNegated: true})
-		groups.Relations = append(groups.Relations, &logical.Relation{Join: plan.First, Query: match})
-		groups.Having = append(groups.Having, requireBuilt(logical.NewErrorCheck(g.slots.Define(match, "error", caught))))
-		g.adoptQuery(match)
+		function.Argument = argument
+		groups.Aggregates[i].Function, groups.Aggregates[i].Filter = &function, filter
+		g.raiseErrorIfJoined(groups, join, caught)
 	}
 	return true
 }
