@@ -9,4 +9,4 @@
   action.
   That happens only if another action can change the child. A script that reached the limit took 26 s on a shared machine, and 10 s
   with 200 parents, both with the start of the servers.
-- **Remains:** Beyond 2,048 such statements, or 1 MiB of keys, the first error stands.
+- **Later:** The limit of 2,048 such statements [was removed](bug-many-parents-fail-in-cascade-order.md).

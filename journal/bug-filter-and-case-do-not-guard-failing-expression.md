@@ -6,4 +6,4 @@
 - **Fix:** Each gets the guard of its position.
 - **Test:** `keys.sql` in `testing/differential`. The random nested queries find it in d01c3c0.
 - **Cost:** Not timed.
-- **Remains:** `first_value(10 / x)` evaluates its argument for all rows of the partition.
+- **Later:** The argument of `first_value` [no longer fails for an unread row](bug-window-argument-is-evaluated-for-unread-rows.md).

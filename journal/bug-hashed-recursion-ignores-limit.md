@@ -6,4 +6,4 @@
 - **Fix:** A `UNION ALL` recursion whose recursive term cannot drop rows starts the join order and is never hashed. Doing so for every recursion was rejected: a large table would then be hashed instead of a short recursion.
 - **Test:** `rewrites.sql` in `testing/differential`.
 - **Cost:** None for other recursions.
-- **Remains:** A recursion that is endless only through its data, such as a cycle in a table, can be hashed, as in PostgreSQL.
+- **As in PostgreSQL:** A recursion that is endless only through its data, such as a cycle in a table, can be hashed.

@@ -6,4 +6,4 @@
 - **Fix:** An index that is created at cluster version 3 fails with 22023 for a row whose zone is `localtime`. It never has such an entry, so every row can be deleted.
 - **Test:** `TestIndexRefusesComputedHostZone`.
 - **Cost:** Such rows are refused.
-- **Remains:** A legacy index accepts them, and needs machines with one zone: nothing records the zone of its entries, and refusing the name would leave them behind.
+- **Remains:** A legacy index accepts them, and needs machines with one zone: nothing records the zone of its entries, and refusing the name would leave them behind. `released_index_depends_on_machine_zone.py` in testing/knownbugs shows the dependence on the zone.

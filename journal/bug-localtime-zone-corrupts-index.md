@@ -7,4 +7,4 @@
 - **Test:** `TestIndexDoesNotStoreHostZone`, `TestZonesIgnoreHostAndLetterCase`.
 - **Cost:** A query must name that zone to use the index.
 - **Rejected:** Refusing the index would break dumps of d01c3c0, and UTC would change results.
-- **Remains:** An index that d01c3c0 stored still needs machines with one zone. A new one [refuses the name in a column](bug-localtime-in-column-corrupts-index.md).
+- **Remains:** An index that d01c3c0 stored still needs machines with one zone. A new one [refuses the name in a column](bug-localtime-in-column-corrupts-index.md). `released_index_depends_on_machine_zone.py` in testing/knownbugs shows the dependence on the zone.

@@ -7,4 +7,4 @@
   runs of over 50,000 estimated rows.
 - **Test:** `rewrites.sql` in `testing/differential`.
 - **Cost:** A query that does not fit fails later. Not timed.
-- **Remains:** One large run among many small ones still gives 53200.
+- **Later:** An incremental sort got passes too. One run of 90,000 rows among 110,000 of one row is sorted under a budget of 4 MB.

@@ -6,4 +6,4 @@
 - **Fix:** A recursive one runs one iteration at a time, as it is read.
 - **Test:** `rewrites.sql` in `testing/differential`.
 - **Cost:** Not timed.
-- **Remains:** A correlated recursion is completed for one outer row before the next starts, and a hashed one before it is probed.
+- **Later:** [Correlated](bug-correlated-recursion-ignores-limit.md) and [joined](bug-hashed-recursion-ignores-limit.md) recursions end too. An endless one in `IN` is hashed and fails, and PostgreSQL does not end it either.

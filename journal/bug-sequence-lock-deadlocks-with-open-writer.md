@@ -7,4 +7,4 @@
 - **Test:** `TestSequenceChangeWaitsForOpenUsers`.
 - **Cost:** One more catalog commit, a listing of the sessions, and a wait of at most 5 s or `lock_timeout`. A session's description has `sequence_ids`.
 - **Rejected:** A shared lock in `nextval` would add a call to meta to every inserting transaction.
-- **Remains:** The deadlock is still possible with a transaction that outlasts the wait, and at cluster version 2.
+- **No promise broken:** The deadlock is still possible with a transaction that outlasts the wait, and at cluster version 2. It is detected, and its victim gets the retryable 40P01.

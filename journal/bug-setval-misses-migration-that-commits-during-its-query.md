@@ -6,4 +6,4 @@
 - **Fix:** It also runs again if another transaction had locked the sequence or its table at the query's snapshot, and the sequence's catalog entry has changed since.
 - **Test:** `TestSetvalReadsAgainAfterMigrationEndsDuringItsQuery`.
 - **Cost:** 40001 where the query cannot run again, as after a wait.
-- **Remains:** Like a plain concurrent insert, a migration that begins after the query's snapshot and ends before the call is not noticed.
+- **As in PostgreSQL:** Like a plain concurrent insert, a migration that begins after the query's snapshot and ends before the call is not noticed.

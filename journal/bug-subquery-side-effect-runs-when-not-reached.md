@@ -8,4 +8,4 @@
 - **Test:** `keys.sql` in `testing/differential`, and `rewrites.sql`.
 - **Cost:** Not timed.
 - **Rejected:** Guarding every subquery under OR would keep an EXISTS from choosing an index.
-- **Remains:** The conjuncts of WHERE have no order.
+- **As in PostgreSQL:** The conjuncts of WHERE have no defined order.

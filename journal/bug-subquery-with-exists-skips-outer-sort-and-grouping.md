@@ -12,4 +12,4 @@
 - **Cost:** The sort that was missing, and one comparison for each run of an incremental sort. Not timed.
 - **Rejected:** The first generator of nested queries did not find the bug in 6,000 queries, although its plans looked right. It
   needed an equality on an index whose entries are in the order of the primary key, which now has a production of its own.
-- **Remains:** Where a sort is left out entirely, only the comparison with PostgreSQL checks the order.
+- **Coverage:** Where a sort is left out entirely, only the comparison with PostgreSQL checks the order. No wrong order is known.

@@ -8,4 +8,4 @@
 - **Cost:** A union above 50,000 estimated rows sends no row before it has read its input. Not timed.
 - **Rejected:** The estimate alone still gave 53200. It also needed [the retry of a
   pass](bug-multi-pass-query-is-refused-although-it-fits.md).
-- **Remains:** A union that is estimated below 50,000 rows has no passes.
+- **Later:** A union that is estimated below 50,000 rows [got passes too](bug-distinct-of-underestimated-rows-exceeds-budget.md).

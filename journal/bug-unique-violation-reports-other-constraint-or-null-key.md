@@ -8,4 +8,4 @@
   omit such a key's values.
 - **Test:** `TestWrites` in `sql/mutation`: "a unique violation names its key".
 - **Cost:** None.
-- **Remains:** Of several rows with duplicates, PostgreSQL reports the first row's.
+- **No promise broken:** Of several rows with duplicates, PostgreSQL reports the first row's. The SQLSTATE is the same, and docs/sql.md says that the plan decides among several errors.

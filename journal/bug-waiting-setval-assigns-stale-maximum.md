@@ -6,4 +6,4 @@
 - **Fix:** A query that reads a table and has waited for the lock of a table or a sequence assigns nothing, and runs again at a new snapshot.
 - **Test:** `TestWaitingSetvalReadsAgain`.
 - **Cost:** It gives 40001 if it cannot run again: at a fixed snapshot, after its first row, or in a write that is not the transaction's first statement.
-- **Remains:** `setval` does not wait for the table's lock unless the sequence is that of a serial or identity column.
+- **As in PostgreSQL:** `setval` of a sequence that is not that of a serial or identity column takes no lock of a table.
