@@ -42,13 +42,17 @@ func deferLookups(ctx context.Context, connection *pgx.Conn, statement string, l
 	laterViews[view] = true
 	castsByOffset := map[int32]string{}
 	syntaxtree.Walk(tree.Stmts[0].Stmt, func(node *pg.Node) bool {
-		literal, typeName := catalog.GetCastLiteral(node)
+		literals, typeName := catalog.ListCastLiterals(node)
 		elementName := strings.TrimSuffix(typeName, "[]")
-		if err == nil && slices.Contains([]string{"regclass", "regtype", "regnamespace", "regrole"}, elementName) {
+		for i := 0; i < len(literals) && err == nil && slices.Contains([]string{"regclass", "regtype", "regnamespace", "regrole"}, elementName); i++ {
 			textCast := "::text" + typeName[len(elementName):]
-			var isUnresolved bool
-			if isUnresolved, err = isUnresolvedLiteral(ctx, connection, literal.GetSval().Sval, textCast, typeName, laterViews); isUnresolved {
-				castsByOffset[literal.Location] = textCast
+			// PostgreSQL refuses every constant of type regrole in a view.
+			isDeferred := typeName == "regrole"
+			if !isDeferred {
+				isDeferred, err = isUnresolvedLiteral(ctx, connection, literals[i].GetSval().Sval, textCast, typeName, laterViews)
+			}
+			if isDeferred {
+				castsByOffset[literals[i].Location] = textCast
 			}
 		}
 		return err == nil

@@ -186,6 +186,25 @@ func TestViewWithUnresolvedLiteralIsLoadedByPostgres(t *testing.T) {
 	}
 }
 
+func TestNamesInViewOfOtherSearchPathAreRestored(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	client.MustRun(`CREATE TABLE orders (id int); CREATE SCHEMA tenant; CREATE ROLE auditor; SET search_path = tenant;
+		CREATE TYPE state AS ENUM ('open'); CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE items (id int PRIMARY KEY);
+		CREATE VIEW names AS SELECT pg_relation_size('items') >= 0 AS has_size, 'orders_pkey'::regclass::text AS index_name,
+			'state[]'::regtype::text AS type_name, 'auditor'::regrole::text AS role_name,
+			count(*) FILTER (WHERE indrelid = ANY ('{orders,items}'::regclass[])) AS by_literal,
+			count(*) FILTER (WHERE indrelid = ANY (ARRAY['orders', 'items']::regclass[])) AS by_array,
+			count(*) FILTER (WHERE indrelid::regclass IN ('orders', 'items')) AS by_list FROM pg_index;
+		RESET search_path`)
+	const query, expected = "TABLE tenant.names", "t|tenant.orders_pkey|tenant.state[]|auditor|2|2|2"
+	postgresDSN := clustertest.StartPostgres(t).DSN
+	runPsql(t, postgresDSN, dumpAndRestore(t, dsn, "DROP SCHEMA tenant CASCADE; DROP TABLE orders; DROP ROLE auditor"))
+	sqltest.Connect(t, postgresDSN).Expect(query, expected)
+	client.Expect(query, expected)
+}
+
 // The test is not parallel, since it replaces the default logger.
 func TestObjectsThatPostgresRefusesAreRestoredAndReported(t *testing.T) {
 	dsn := sqltest.StartCluster(t).DSNs[0]

@@ -66,45 +66,6 @@ func FormatNextValueCall(sequenceName string) string {
 	return "nextval(" + types.QuoteText(sequenceName) + "::regclass)"
 }
 
-// GetCastLiteral returns the quoted literal that node casts, if any, and the unqualified name of the type, such as regclass[].
-// The argument of a function such as pg_table_size is cast implicitly.
-func GetCastLiteral(node *pg.Node) (literal *pg.A_Const, typeName string) {
-	if cast := node.GetTypeCast(); cast != nil {
-		literal, typeName = cast.Arg.GetAConst(), cast.TypeName.Names[len(cast.TypeName.Names)-1].GetString_().GetSval()
-		if len(cast.TypeName.ArrayBounds) > 0 {
-			typeName += "[]"
-		}
-	} else if arguments := node.GetFuncCall().GetArgs(); len(arguments) > 0 && slices.Contains(relationSizeFunctions, getCallName(node)) {
-		literal, typeName = arguments[0].GetAConst(), "regclass"
-	}
-	if literal.GetSval() == nil {
-		return nil, ""
-	}
-	return literal, typeName
-}
-
-var relationSizeFunctions = []string{"pg_relation_size", "pg_table_size", "pg_indexes_size", "pg_total_relation_size"}
-
-// updateRelationLiteral gives a relation its current name, if cast names one of dependencies or one on searchPath.
-func (c *Catalog) updateRelationLiteral(cast *pg.TypeCast, dependencies []Dependency, searchPath []string) {
-	literal, typeName := cast.GetArg().GetAConst().GetSval(), cast.GetTypeName().GetNames()
-	if literal == nil || typeName[len(typeName)-1].GetString_().GetSval() != "regclass" {
-		return
-	}
-	for _, dependency := range dependencies {
-		if entry := c.GetEntry(dependency.ID); dependency.Name == literal.Sval && entry != nil && entry.GetKind() != KindType {
-			literal.Sval = c.FormatVisibleName(entry, entry.GetName())
-			return
-		}
-	}
-	// A view of an earlier release has no dependency for it.
-	stored := *c
-	stored.SearchPath = searchPath
-	if entry, _ := stored.ResolveRelationText(literal.Sval); entry != nil {
-		literal.Sval = c.FormatVisibleName(entry, entry.GetName())
-	}
-}
-
 // FormatDefault returns the DEFAULT expression of column with current names, or "".
 func (c *Catalog) FormatDefault(column *Column) string {
 	if column.SequenceObject.IsSerial {
@@ -120,7 +81,7 @@ func (c *Catalog) FormatDefault(column *Column) string {
 	}
 	root, _ := parser.ParseExpression(stored) // The text was formatted from a syntax tree.
 	syntaxtree.Walk(root, func(node *pg.Node) bool {
-		c.updateRelationLiteral(node.GetTypeCast(), column.DefaultDependencies, c.SearchPath)
+		c.updateNameLiterals(node, column.DefaultDependencies, c.SearchPath)
 		return true
 	})
 	if text, err := parser.FormatExpression(root); err == nil {

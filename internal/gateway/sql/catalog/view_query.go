@@ -34,7 +34,7 @@ func (c *Catalog) updateViewQuery(view *Object, groupsDependentColumns bool) (qu
 	}
 	syntaxtree.Walk(query, func(node *pg.Node) bool {
 		c.updateTypeName(node.GetTypeCast().GetTypeName().GetNames(), view.Dependencies)
-		c.updateRelationLiteral(node.GetTypeCast(), view.Dependencies, view.View.SearchPath)
+		c.updateNameLiterals(node, view.Dependencies, view.View.SearchPath)
 		return true
 	})
 	updater := viewUpdater{Catalog: c, view: view, text: text}

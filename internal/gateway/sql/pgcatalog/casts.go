@@ -3,6 +3,7 @@ package pgcatalog
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -92,10 +93,14 @@ func (o *Objects) findRelationOID(text string) int64 {
 
 // forOperand returns the objects in which a cast looks up operand.
 func (o *Objects) forOperand(operand expr.Expr) *Objects {
-	if o.LiteralCatalog == nil || operand.Type() != types.Unknown {
+	if operand.Type() != types.Unknown {
 		return o
 	}
-	return &Objects{catalog: o.LiteralCatalog, relationIndex: o.relationIndex}
+	return o.forLiterals()
+}
+
+func (o *Objects) forLiterals() *Objects {
+	return &Objects{catalog: cmp.Or(o.LiteralCatalog, o.catalog), relationIndex: o.relationIndex}
 }
 
 func (o *Objects) findRelationName(oid int64) string {
@@ -263,12 +268,60 @@ func ConvertToName(value expr.Expr) expr.Expr {
 	return value
 }
 
+// IsComparedByName reports whether value is an identifier that was cast from an OID.
+func IsComparedByName(value expr.Expr) bool {
+	_, isIdentifier := value.(*identifier)
+	return isIdentifier && value.Type() == types.Text
+}
+
+// ConvertForLiterals returns value, if IsComparedByName, as the name that its object has in the search path of literals.
+func ConvertForLiterals(value expr.Expr) expr.Expr {
+	if !IsComparedByName(value) {
+		return value
+	}
+	id := value.(*identifier)
+	name, _ := id.objects.forLiterals().NewCast(id.typeName, ConvertToOID(id)) // An OID is a valid operand.
+	return name
+}
+
+// ConvertForEquality returns values in the form that tests them for equality with subject. If that IsComparedByName, a
+// literal becomes the name that the session has for its object.
+func ConvertForEquality(subject expr.Expr, values ...expr.Expr) (_ []expr.Expr, err error) {
+	if !IsComparedByName(subject) || !slices.ContainsFunc(values, func(value expr.Expr) bool { return value.Type() == types.Unknown }) {
+		return values, nil
+	}
+	id := subject.(*identifier)
+	converted := make([]expr.Expr, len(values))
+	for i := 0; i < len(values) && err == nil; i++ {
+		if converted[i] = ConvertToName(values[i]); values[i].Type() == types.Unknown {
+			converted[i], err = expr.NewStableCall("normalize_"+id.typeName, types.Text, []types.Type{types.Text}, values[i:i+1], id.normalizeName)
+		}
+	}
+	return converted, err
+}
+
+// normalizeName converts a literal for ConvertForEquality. That of a missing object matches nothing.
+func (id *identifier) normalizeName(values []types.Datum) (types.Datum, error) {
+	literal := values[0]
+	// An optional lookup cannot fail.
+	if oid, _ := id.objects.forLiterals().lookUpOID(id.typeName, literal, true); !oid.IsNull() {
+		return types.NewText(cmp.Or(identifierTypes[id.typeName].findName(id.objects, oid.Int()), literal.Text())), nil
+	}
+	if oid, _ := id.objects.lookUpOID(id.typeName, literal, true); !oid.IsNull() {
+		return types.NewText(""), nil
+	}
+	return literal, nil
+}
+
 // ConvertForComparison returns value in the form that compares with other.
 func ConvertForComparison(value, other expr.Expr) expr.Expr {
 	if id, isIdentifier := value.(*identifier); isIdentifier && strings.HasPrefix(id.typeName, "regproc") && other.Type().IsText() {
 		return ConvertToName(value) // The catalogs give functions by name.
 	}
-	if other.Type().IsText() || other.Type() == types.Unknown {
+	if other.Type() == types.Unknown {
+		return ConvertForLiterals(value)
+	}
+	if other.Type().IsText() {
 		return value
 	}
 	return ConvertToOID(value)

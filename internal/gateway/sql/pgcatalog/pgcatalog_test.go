@@ -12,3 +12,12 @@ func TestSystemQueries(t *testing.T) {
 	sqltest.Connect(t, dsn).Expect("SELECT c.tableoid FROM pg_catalog.pg_constraint c", "ERROR 0A000")
 	sqltest.CompareScripts(t, dsn)
 }
+
+// PostgreSQL refuses these comparisons, but stored views have them.
+func TestComparedNameInViewIgnoresSearchPathOfReader(t *testing.T) {
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	client.MustRun(`CREATE TABLE orders (id int PRIMARY KEY); CREATE VIEW matches AS SELECT indrelid::regclass = 'orders' AS a,
+		'orders' = indrelid::regclass AS b, indrelid::regclass IS NOT DISTINCT FROM 'orders' AS c, indrelid::regclass = ANY ('{orders}') AS d,
+		CASE indrelid::regclass WHEN 'missing' THEN false WHEN 'orders' THEN true END AS e, indrelid::regclass LIKE 'ord%' AS f FROM pg_index`)
+	client.Expect("SET search_path = ''; TABLE public.matches", "SET\nt|t|t|t|t|t")
+}

@@ -8,6 +8,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
 
@@ -195,7 +196,11 @@ func (b *binder) bindCase(s *scope, node *pg.CaseExpr) (expr.Expr, error) {
 		if err != nil {
 			return nil, err
 		}
-		conditions = append(conditions, condition)
+		converted, err := pgcatalog.ConvertForEquality(operand, condition)
+		if err != nil {
+			return nil, err
+		}
+		conditions = append(conditions, converted...)
 		result, err := b.bindExpression(getScope(i, true), branch.Result)
 		if err != nil {
 			return nil, err

@@ -198,6 +198,9 @@ func (b *binder) bindBooleanOperation(s *scope, node *pg.BoolExpr, isPredicate b
 
 func (b *binder) bindCast(s *scope, node *pg.TypeCast) (expr.Expr, error) {
 	if name, _ := getBuiltInName(node.TypeName.Names); pgcatalog.IsIdentifierType(name) {
+		if array := node.Arg.GetAArrayExpr(); array != nil && len(node.TypeName.ArrayBounds) > 0 {
+			return b.bindIdentifierArray(s, array, &pg.TypeName{Names: node.TypeName.Names})
+		}
 		if literal := node.Arg.GetAConst().GetSval(); name == "regclass" && literal != nil && b.stored != nil && b.stored.isBeingDefined {
 			// The readers of a view are not checked.
 			if entry, _ := b.catalog.ResolveRelationText(literal.Sval); entry != nil && b.catalog.CheckNameUse(entry) != nil {
@@ -232,6 +235,19 @@ func (b *binder) bindCast(s *scope, node *pg.TypeCast) (expr.Expr, error) {
 		return expr.NewCast(pgcatalog.ConvertToName(operand), target, expr.Explicit)
 	}
 	return expr.NewCast(pgcatalog.ConvertToOID(operand), target, expr.Explicit)
+}
+
+// bindIdentifierArray casts each element of node to a type such as regclass, so that a literal does not become text first.
+func (b *binder) bindIdentifierArray(s *scope, node *pg.A_ArrayExpr, elementType *pg.TypeName) (expr.Expr, error) {
+	oids := make([]expr.Expr, len(node.Elements))
+	for i, element := range node.Elements {
+		value, err := b.bindCast(s, &pg.TypeCast{Arg: element, TypeName: elementType})
+		if err != nil {
+			return nil, err
+		}
+		oids[i] = pgcatalog.ConvertToOID(value)
+	}
+	return expr.NewArray(oids, types.OID)
 }
 
 func (b *binder) bindArray(s *scope, node *pg.A_ArrayExpr, elementType types.Type) (expr.Expr, error) {

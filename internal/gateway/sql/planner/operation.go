@@ -47,6 +47,9 @@ func (b *binder) bindOperation(s *scope, node *pg.A_Expr) (expr.Expr, error) {
 		if b.operandCollation.isASCII() && strings.HasSuffix(name, "~~*") {
 			return nil, sqlerror.NewUnsupported(`ILIKE with ANY or ALL under collation "C"`)
 		}
+		if operands[1].Type() == types.Unknown {
+			operands[0] = pgcatalog.ConvertForLiterals(operands[0])
+		}
 		return b.legacyRules.NewQuantified(name, node.Kind == pg.A_Expr_Kind_AEXPR_OP_ALL, operands[0], operands[1])
 	}
 	left, err := b.bindFields(s, node.Lexpr)
@@ -62,6 +65,14 @@ func (b *binder) bindOperation(s *scope, node *pg.A_Expr) (expr.Expr, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if (name == "=" || name == "<>") && len(left)+len(right) == 2 && left[0] != nil {
+		if right, err = pgcatalog.ConvertForEquality(left[0], right...); err == nil {
+			left, err = pgcatalog.ConvertForEquality(right[0], left...)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
 	if node.Kind == pg.A_Expr_Kind_AEXPR_DISTINCT || node.Kind == pg.A_Expr_Kind_AEXPR_NOT_DISTINCT {
 		return b.newDistinctTest(left, right, node.Kind == pg.A_Expr_Kind_AEXPR_NOT_DISTINCT)
@@ -196,6 +207,9 @@ func (b *binder) bindInList(s *scope, node *pg.A_Expr, operator string) (expr.Ex
 			return expr.NewQuantified(operator, isNegated, left[0], array)
 		}
 		values, err := b.bindExpressions(s, items)
+		if err == nil {
+			values, err = pgcatalog.ConvertForEquality(left[0], values...)
+		}
 		if err != nil {
 			return nil, err
 		}
