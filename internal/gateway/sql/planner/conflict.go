@@ -36,6 +36,8 @@ func (b *binder) bindOnConflict(s *scope, node *pg.InsertStmt, table *logical.Ta
 			return nil, err
 		}
 		matches = append(matches, match)
+		// The lookup is a left join.
+		b.notNull.RemoveAll(logical.GetInputSlots(listExpressions(getTableRow(existing))...))
 	}
 	hasConflict, err := expr.NewOr(matches...)
 	if err != nil {
