@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
 	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 )
 
@@ -276,6 +277,10 @@ func (r *restorer) readBatch() (batch []byte, isEnd bool, err error) {
 		}
 		if string(line) == endOfDataLine {
 			return batch, true, nil
+		}
+		// COPY would skip this character. The dump tool of an earlier release does not make a gateway escape it in every row.
+		if len(batch) == 0 && bytes.HasPrefix(line, []byte(copyformat.ByteOrderMark)) {
+			batch = append(batch, '\\')
 		}
 		batch = append(batch, line...)
 	}

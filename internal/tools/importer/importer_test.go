@@ -121,10 +121,24 @@ func TestImport(t *testing.T) {
 		"shards": testShards, "resume": testResumeAndCancel, "concurrent_change": testConcurrentChange,
 		"foreign_keys": testForeignKeys, "removed_parent": testRemovedParent, "empty_files": testEmptyFiles, "schemas": testSchemas,
 		"standalone_sequences": testStandaloneSequences, "concurrent_grant": testConcurrentGrantAndComment, "only_nulls": testOnlyNulls,
+		"byte_order_marks": testByteOrderMarks,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c) })
 	}
 	require.Eventually(t, func() bool { return len(listRunFiles(t, c)) == 0 }, sqltest.Timeout, 50*time.Millisecond)
+}
+
+func testByteOrderMarks(t *testing.T, c *cluster.Cluster) {
+	f := newFixture(t, c, "CREATE TABLE @ (note text)")
+	f.setCopyOptions("format", "text")
+	const rowCount = 100
+	row := copyformat.ByteOrderMark + strings.Repeat("x", 2*minPartBytes/rowCount) + "\n"
+	input, err := f.scanContents(copyformat.ByteOrderMark + strings.Repeat(row, rowCount))
+	require.NoError(t, err)
+	require.Greater(t, len(input.Parts), 1)
+	_, err = Run(t.Context(), f.options, input)
+	require.NoError(t, err)
+	f.expect("SELECT ascii(note), count(*) FROM @ GROUP BY 1", "65279|100")
 }
 
 func testFiles(t *testing.T, c *cluster.Cluster) {

@@ -40,8 +40,9 @@ const (
 	formatBinary = "binary"
 
 	// endMarker on a line of its own ends data in the text format.
-	endMarker     = `\.`
-	byteOrderMark = "\ufeff"
+	endMarker = `\.`
+	// ByteOrderMark is skipped at the start of text and CSV input.
+	ByteOrderMark = "\ufeff"
 	// binarySignature starts the binary format. Flags and the length of an extension follow it.
 	binarySignature = "PGCOPY\n\xff\r\n\x00"
 	// BinaryHeader is what precedes the rows in the binary format.
@@ -56,6 +57,8 @@ type columnConfig struct {
 
 // Config is a validated description of one COPY.
 type Config struct {
+	// IsReadInParts tells a Writer that each row may be the first of some COPY FROM.
+	IsReadInParts bool
 	// KeepsByteOrderMark makes a U+FEFF at the start of the input a part of the first value.
 	KeepsByteOrderMark       bool
 	tableName                string

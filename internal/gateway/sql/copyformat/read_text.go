@@ -19,7 +19,7 @@ func (r *Reader) readTextStart() error {
 		return err
 	}
 	if !r.config.KeepsByteOrderMark {
-		r.input.unread = bytes.TrimPrefix(r.input.unread, []byte(byteOrderMark))
+		r.input.unread = bytes.TrimPrefix(r.input.unread, []byte(ByteOrderMark))
 	}
 	if !r.config.hasHeader {
 		return nil

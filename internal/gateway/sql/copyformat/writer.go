@@ -20,6 +20,8 @@ type Writer struct {
 	// isSpecial marks the bytes that make a value need quotes or escapes.
 	isSpecial [256]bool
 	scratch   []byte
+	// hasWrittenLine is set after the header or the first row.
+	hasWrittenLine bool
 }
 
 // NewWriter returns a writer.
@@ -51,7 +53,7 @@ func (w *Writer) AppendHeader(buffer []byte) ([]byte, error) {
 		if index > 0 {
 			buffer = append(buffer, w.config.delimiter)
 		}
-		buffer = w.escapeValue(append(buffer, column.Name...), len(buffer), false)
+		buffer = w.escapeValue(append(buffer, column.Name...), len(buffer), index, false)
 	}
 	return w.finishLine(buffer, start)
 }
@@ -73,7 +75,7 @@ func (w *Writer) AppendRow(buffer []byte, row []types.Datum) ([]byte, error) {
 		if row[index].IsNull() {
 			buffer = append(buffer, w.config.null...)
 		} else {
-			buffer = w.escapeValue(format(buffer, row[index], w.environment), len(buffer), w.config.columns[index].forceQuote)
+			buffer = w.escapeValue(format(buffer, row[index], w.environment), len(buffer), index, w.config.columns[index].forceQuote)
 		}
 	}
 	return w.finishLine(buffer, start)
@@ -88,10 +90,12 @@ func (w *Writer) AppendTrailer(buffer []byte) []byte {
 }
 
 // escapeValue quotes or escapes the value at buffer[start:] if it needs that.
-func (w *Writer) escapeValue(buffer []byte, start int, forceQuote bool) []byte {
+func (w *Writer) escapeValue(buffer []byte, start, columnIndex int, forceQuote bool) []byte {
 	config, value := w.config, buffer[start:]
-	// A reader would drop a byte order mark at the start of the data.
-	hasMark := bytes.HasPrefix(value, []byte(byteOrderMark))
+	// A reader would drop a byte order mark at the start of the data. Some clients do not decode the escape of the text
+	// format, since PostgreSQL never sends it.
+	mayStartData := columnIndex == 0 && (!w.hasWrittenLine || config.IsReadInParts || config.isCSV())
+	hasMark := mayStartData && bytes.HasPrefix(value, []byte(ByteOrderMark))
 	isAmbiguous := config.isCSV() && (string(value) == config.null || string(value) == endMarker && len(config.columns) == 1)
 	if !forceQuote && !hasMark && !isAmbiguous && !w.hasSpecial(value) {
 		return buffer
@@ -130,7 +134,7 @@ func (w *Writer) hasSpecial(value []byte) bool {
 
 // finishLine ends the line at buffer[start:] and converts it to the output encoding.
 func (w *Writer) finishLine(buffer []byte, start int) ([]byte, error) {
-	buffer = append(buffer, '\n')
+	buffer, w.hasWrittenLine = append(buffer, '\n'), true
 	if w.config.characterSet == nil {
 		return buffer, nil
 	}
