@@ -85,6 +85,30 @@ func TestNormalizationChecksCancellation(t *testing.T) {
 	require.ErrorIs(t, err, context.Canceled)
 }
 
+// countingMemory counts the reservations, each of which is a check for cancellation.
+type countingMemory struct{ reservationCount int }
+
+func (m *countingMemory) ReserveTotal(int) error {
+	if strings.Contains(string(debug.Stack()), ".listRewrites(") {
+		m.reservationCount++
+	}
+	return nil
+}
+
+func TestRewriteOfEachDisjunctionChecksCancellation(t *testing.T) {
+	const rowCount = 100
+	var rows []string
+	for index := range rowCount {
+		rows = append(rows, fmt.Sprintf("(%d, %d)", index, index))
+	}
+	query, err := parser.ParseQuery("SELECT * FROM orders WHERE (customer_id, seller_id) NOT IN (" + strings.Join(rows, ", ") + ")")
+	require.NoError(t, err)
+	memory := &countingMemory{}
+	_, err = planner.Build(loadCatalog(t), query, planner.Options{Memory: memory})
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, memory.reservationCount, rowCount)
+}
+
 func TestSlotsShareLongNameOfIndexExpression(t *testing.T) {
 	name := strings.Repeat("x", 100_000)
 	table := &catalog.Table{ComputedColumns: []catalog.Column{{Name: name}}}

@@ -24,7 +24,8 @@ type disjunction struct {
 // rewriteDisjunction returns the rewrites of the condition at index, some of which may be nil.
 func (g *joinGraph) rewriteDisjunction(index int, hasDriver bool) (rewrites []*logical.Query) {
 	or, ok := g.query.Conditions[index].(*expr.Or)
-	if !ok || g.query.UnionColumns != nil {
+	// Each OR takes a pass over all conditions, and NOT IN with a list of rows has an OR for each row.
+	if !ok || g.query.UnionColumns != nil || g.reserveMemory() != nil {
 		return nil
 	}
 	d := disjunction{joinGraph: g, index: index, branches: groupByColumns(or.Terms), dependencies: g.getExpressionDependencies(or)}

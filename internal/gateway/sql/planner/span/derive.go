@@ -54,11 +54,13 @@ func Derive(table *logical.Table, layout *encoding.IndexLayout, predicates []Pre
 	deriver := deriver{table: table, layout: layout, columns: ListKeyColumns(layout)}
 	conjuncts := appendPointers(nil, predicates)
 	scans := []*Scan{deriver.buildScan(conjuncts, nil, []termMatch{deriver.matchTerm(conjuncts)})}
+	// No term uses another OR, of which there can be thousands.
+	plain := slices.DeleteFunc(slices.Clone(conjuncts), func(predicate *Predicate) bool { return predicate.kind == disjunction })
 	for _, predicate := range conjuncts {
 		if predicate.kind != disjunction || len(scans) > maxDisjunctionCount {
 			continue
 		}
-		if matches := deriver.matchBranches(conjuncts, predicate); matches != nil {
+		if matches := deriver.matchBranches(plain, predicate); matches != nil {
 			scans = append(scans, deriver.buildScan(conjuncts, predicate, matches))
 		}
 	}
