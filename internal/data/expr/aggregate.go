@@ -95,6 +95,8 @@ func NewAggregate(name string, arguments []Expr) (*Aggregate, error) {
 		aggregate.newAccumulator = func() Accumulator { return &counter{} }
 	case slices.Contains(varianceAggregates, name):
 		aggregate.result, aggregate.newAccumulator = resolveVariance(name, argumentType)
+	case name == DistributionName && argumentType.IsArray:
+		return nil, sqlerror.NewUnsupported("WITHIN GROUP with an array")
 	case name == DistributionName:
 		aggregate.result, aggregate.newAccumulator = resolveDistribution(argumentType)
 	case name == "sum" || name == "avg":

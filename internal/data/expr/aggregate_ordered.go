@@ -25,7 +25,7 @@ func (a *Aggregate) DependsOnOrder() bool { return a.GetPartialName() == "" }
 func (a *Aggregate) WithOrder(keys []OrderKey, isDistinct bool) (*Aggregate, error) {
 	var texts []string
 	for _, key := range keys {
-		if isDistinct && !slices.ContainsFunc(a.arguments, func(argument Expr) bool { return AreEqual(StripRelabel(argument), StripRelabel(key.Value)) }) {
+		if isDistinct && !slices.ContainsFunc(a.arguments, key.matchesArgument) {
 			return nil, sqlerror.New(pgerrcode.InvalidColumnReference, "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list")
 		}
 		texts = append(texts, key.String())
@@ -50,6 +50,15 @@ func (a *Aggregate) WithOrder(keys []OrderKey, isDistinct bool) (*Aggregate, err
 		return &orderedAccumulator{inner: a.NewAccumulator(), comparators: comparators, isDistinct: isDistinct}
 	}
 	return &result, nil
+}
+
+// matchesArgument reports whether argument is the key, apart from a cast to text, which for char(n) drops the padding.
+func (k OrderKey) matchesArgument(argument Expr) bool {
+	value := k.Value
+	if value.Type().IsText() && argument.Type() == types.Text {
+		value, _ = NewCast(value, types.Text, Implicit) // Every text type has this cast.
+	}
+	return AreEqual(StripRelabel(argument), StripRelabel(value))
 }
 
 func (k OrderKey) String() string {

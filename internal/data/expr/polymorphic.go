@@ -26,7 +26,11 @@ func newPolymorphicCall(name string, operands []Expr) (Expr, error) {
 	case name == "concat":
 		return newConcat(name, append([]Expr{NewConstant(types.NewText(""), types.Text)}, operands...))
 	case name == "concat_ws" && len(operands) > 1 && canCastImplicitly(operands[0].Type(), types.Text):
-		return newConcat(name, operands)
+		separator, err := NewCast(operands[0], types.Text, Implicit)
+		if err != nil {
+			return nil, err
+		}
+		return newConcat(name, append([]Expr{separator}, operands[1:]...))
 	case name == "enum_range" && len(operands) == 2 && (hasEnumType(operands[0]) || hasEnumType(operands[1])):
 		return nil, sqlerror.NewUnsupported("enum_range with bounds")
 	case strings.HasPrefix(name, "enum_") && len(operands) == 1 && hasEnumType(operands[0]) && !operands[0].Type().IsArray:

@@ -2,6 +2,7 @@ package datetime
 
 import (
 	"math"
+	"regexp"
 	"strings"
 )
 
@@ -123,7 +124,7 @@ func (p *intervalParser) parseVerbose(defaultUnit Unit) error {
 	}
 }
 
-// readUnit returns the unit of the preceding number. One without a unit before a clock is days.
+// readUnit returns the unit of the preceding number. One without a unit before a clock or before hours is days.
 func (p *intervalParser) readUnit(defaultUnit Unit) Unit {
 	p.readWhile(isSpace)
 	if p.rest == "" {
@@ -135,6 +136,10 @@ func (p *intervalParser) readUnit(defaultUnit Unit) Unit {
 	next := p.scanner
 	next.readSign()
 	if next.readInteger(); next.peek(0) == ':' {
+		return UnitDay
+	}
+	next.readFraction()
+	if next.readWhile(isSpace); ParseUnit(next.readWhile(isLetter)) == UnitHour {
 		return UnitDay
 	}
 	return UnitNone
@@ -163,7 +168,11 @@ func (p *intervalParser) parseYearMonth(years quantity, sign int64) error {
 	return p.addQuantity(quantity{whole: sign * months}, UnitMonth)
 }
 
+// alternativeISOFormat is the format without designators, after its P.
+var alternativeISOFormat = regexp.MustCompile(`^(\d+)-(\d+)-(\d+)(?:T(\d+):(\d+):([\d.]+))?$`)
+
 func (p *intervalParser) parseISO() error {
+	p.rest = alternativeISOFormat.ReplaceAllString(p.rest, "${1}Y${2}M${3}DT0${4}H0${5}M0${6}S")
 	designators, designatedUnits := "YMWD", []Unit{UnitYear, UnitMonth, UnitWeek, UnitDay}
 	for p.rest != "" {
 		if p.skipByte('T') {

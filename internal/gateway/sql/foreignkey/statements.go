@@ -250,10 +250,11 @@ func Validate(host Host, reference *catalog.Reference) error {
 func (b *batch) newViolation(keyIndex int) error {
 	table, positions := b.getSource()
 	row := make([]types.Datum, len(table.Columns))
+	names := make([]string, len(positions))
 	for i, position := range positions {
-		row[position] = b.columns[i][keyIndex]
+		row[position], names[i] = b.columns[i][keyIndex], table.Columns[position].Name
 	}
-	key := "Key (" + table.FormatColumns(positions) + ")=(" + mutation.FormatValues(table, positions, row) + ")"
+	key := "Key (" + strings.Join(names, ", ") + ")=(" + mutation.FormatValues(table, positions, row) + ")"
 	result := &sqlerror.Error{
 		Code: pgerrcode.ForeignKeyViolation, TableName: b.Child.Name, ConstraintName: b.Name,
 		Message: fmt.Sprintf(`update or delete on table "%s" violates foreign key constraint "%s" on table "%s"`, b.Parent.Name, b.Name, b.Child.Name),

@@ -40,6 +40,16 @@ func TestWrites(t *testing.T) {
 		}
 	})
 
+	t.Run("the detail has whole values, and quotes only the columns of an index", func(t *testing.T) {
+		client, value := sqltest.Connect(t, dsns[0]), strings.Repeat("x", 100)
+		client.MustRun(`CREATE TABLE tags ("Name" text PRIMARY KEY, "Parent" text REFERENCES tags); INSERT INTO tags VALUES ('` + value + "')")
+		var violation *pgconn.PgError
+		require.ErrorAs(t, client.Exec(t.Context(), "INSERT INTO tags TABLE tags").Close(), &violation)
+		require.Equal(t, `Key ("Name")=(`+value+") already exists.", violation.Detail)
+		require.ErrorAs(t, client.Exec(t.Context(), `UPDATE tags SET "Parent" = "Name" || 'y'`).Close(), &violation)
+		require.Equal(t, "Key (Parent)=("+value+`y) is not present in table "tags".`, violation.Detail)
+	})
+
 	t.Run("size limits", func(t *testing.T) {
 		client := sqltest.Connect(t, dsns[0])
 		client.MustRun("CREATE TABLE documents (name text PRIMARY KEY, body text)")

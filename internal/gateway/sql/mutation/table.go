@@ -9,6 +9,7 @@ package mutation
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -86,16 +87,20 @@ func (t *Table) CheckRow(ctx *expr.Context, row []types.Datum) error {
 }
 
 func (t *Table) describeFailingRow(row []types.Datum) string {
-	return "Failing row contains (" + FormatValues(t.Table, t.ListVisibleColumns(), row) + ")."
+	return "Failing row contains (" + formatValues(t.Table, t.ListVisibleColumns(), row, maxDetailValueLength) + ")."
 }
 
 // FormatValues returns the values of row at positions, for the detail of an error.
 func FormatValues(table *catalog.Table, positions []int, row []types.Datum) string {
+	return formatValues(table, positions, row, math.MaxInt)
+}
+
+func formatValues(table *catalog.Table, positions []int, row []types.Datum, maxValueBytes int) string {
 	values := make([]string, len(positions))
 	for i, position := range positions {
 		values[i] = types.FormatText(table.GetIndexedColumn(position).Type, row[position])
-		if len(values[i]) > maxDetailValueLength {
-			values[i] = strings.ToValidUTF8(values[i][:maxDetailValueLength], "") + "..."
+		if len(values[i]) > maxValueBytes {
+			values[i] = strings.ToValidUTF8(values[i][:maxValueBytes], "") + "..."
 		}
 	}
 	return strings.Join(values, ", ")
@@ -117,6 +122,9 @@ func DescribeKey(table *catalog.Table, index *catalog.Index, key, value []byte) 
 	names, slots := make([]string, len(positions)), make([]encoding.ColumnSlot, len(positions))
 	for i, position := range positions {
 		names[i], slots[i] = table.GetIndexedColumn(position).Name, encoding.ColumnSlot{Column: position, Slot: position}
+		if position < len(table.Columns) {
+			names[i] = catalog.QuoteName(names[i])
+		}
 	}
 	description := "Key (" + strings.Join(names, ", ") + ")"
 	row := make([]types.Datum, slices.Max(positions)+1)

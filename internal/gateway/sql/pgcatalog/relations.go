@@ -54,7 +54,7 @@ var relations = map[string]*Relation{
 		indisexclusion bool f, indkey int2vector, indoption int2vector, indclass oidvector, indcollation oidvector, indexprs text, indpred text`,
 		listIndexes, describeIndex),
 	"pg_constraint": newTableRelation(`oid oid, conname text, connamespace oid $schema_oid, contype text, condeferrable bool f, condeferred bool f,
-		convalidated bool t, *conrelid oid, conindid oid 0, conparentid oid 0, confrelid oid 0, conkey int2[], connoinherit bool f, conislocal bool t,
+		convalidated bool t, *conrelid oid, contypid oid 0, conindid oid 0, conparentid oid 0, confrelid oid 0, conkey int2[], connoinherit bool f, conislocal bool t,
 		coninhcount int2 0, confupdtype text ' ', confdeltype text ' ', confmatchtype text ' ', confkey int2[]`, listConstraints, describeConstraint),
 	"pg_sequence":    sequenceRelation,
 	"pg_sequences":   sequencesRelation,

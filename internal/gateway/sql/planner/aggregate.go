@@ -41,7 +41,7 @@ func (b *binder) bindAggregate(s *scope, node *pg.FuncCall, name string) (expr.E
 	if err != nil {
 		return nil, err
 	}
-	if err := b.bindAggregateOrder(argumentScope, node, &call); err != nil {
+	if err := b.bindAggregateOrder(argumentScope, node, arguments, &call); err != nil {
 		return nil, err
 	}
 	call.Filter, err = bindFilter()
@@ -94,7 +94,7 @@ func (b *binder) bindOrderedSetAggregate(s *scope, node *pg.FuncCall, name strin
 }
 
 // bindAggregateOrder applies ORDER BY, and the order that DISTINCT implies, where it shows in the result.
-func (b *binder) bindAggregateOrder(s *scope, node *pg.FuncCall, call *plan.AggregateCall) error {
+func (b *binder) bindAggregateOrder(s *scope, node *pg.FuncCall, arguments []expr.Expr, call *plan.AggregateCall) error {
 	// The collation of a key is not that of the result.
 	defer func(previous collation) { b.operandCollation = previous }(b.operandCollation)
 	var keys []expr.OrderKey
@@ -104,7 +104,7 @@ func (b *binder) bindAggregateOrder(s *scope, node *pg.FuncCall, call *plan.Aggr
 		if err != nil {
 			return err
 		}
-		value, err := b.bindExpression(s, item.Node)
+		value, err := b.bindAggregateKey(s, node, arguments, item.Node)
 		if err == nil && value.Type() == types.Unknown {
 			value, err = expr.NewCast(value, types.Text, expr.Implicit)
 		}
@@ -121,6 +121,16 @@ func (b *binder) bindAggregateOrder(s *scope, node *pg.FuncCall, call *plan.Aggr
 		call.Function = ordered
 	}
 	return err
+}
+
+// bindAggregateKey binds a key of ORDER BY. With DISTINCT, one that repeats an argument with a subquery is that argument.
+func (b *binder) bindAggregateKey(s *scope, node *pg.FuncCall, arguments []expr.Expr, key *pg.Node) (expr.Expr, error) {
+	index := slices.IndexFunc(node.Args, func(argument *pg.Node) bool { return areEqualMessages(argument.ProtoReflect(), key.ProtoReflect()) })
+	if !node.AggDistinct || index < 0 || len(arguments) != len(node.Args) || !containsNode(func(part *pg.Node) bool { return part.GetSubLink() != nil }, key) {
+		return b.bindExpression(s, key)
+	}
+	b.repetitions = append(b.repetitions, repetition{key, node.Args[index]})
+	return arguments[index], nil
 }
 
 // findAggregateScope returns the innermost scope that owns one of slots, or s.

@@ -87,6 +87,8 @@ type source struct {
 	isNullable                bool
 	isFunction, isFullyJoined bool
 	isSystemRelation          bool
+	// isWrittenRow marks the row that a statement writes to a table.
+	isWrittenRow bool
 	// outerJoin is the innermost inner side of an outer join that contains the item, or nil.
 	outerJoin *logical.Query
 	// marker, unless nil, is NULL where the item has no row.
@@ -207,7 +209,7 @@ func (b *binder) bindColumnReference(s *scope, node *pg.ColumnRef) (expr.Expr, e
 		return b.markLocation(value, node.Location), nil
 	}
 	if len(names) > 1 {
-		if item, _ := s.findSource(names[:len(names)-1], node.Location); item != nil && item.isSystemRelation && catalog.IsSystemColumnName(names[len(names)-1]) {
+		if item, _ := s.findSource(names[:len(names)-1], node.Location); item != nil && item.hasSystemColumn(names[len(names)-1]) {
 			return nil, newUnsupportedError(node.Location, "the system column "+names[len(names)-1])
 		}
 		return nil, newError(node.Location, pgerrcode.UndefinedColumn, "column %s does not exist", strings.Join(names[len(names)-2:], "."))
@@ -218,7 +220,15 @@ func (b *binder) bindColumnReference(s *scope, node *pg.ColumnRef) (expr.Expr, e
 		}
 		return nil, newUnsupportedError(node.Location, "a whole-row reference")
 	}
+	if slices.ContainsFunc(s.sources, func(item *source) bool { return item.hasSystemColumn(names[0]) }) {
+		return nil, newUnsupportedError(node.Location, "the system column "+names[0])
+	}
 	return nil, newError(node.Location, pgerrcode.UndefinedColumn, `column "%s" does not exist`, names[0])
+}
+
+// hasSystemColumn reports whether PostgreSQL would find such a column with the name in s.
+func (s *source) hasSystemColumn(name string) bool {
+	return (s.isSystemRelation || s.table != nil || s.isWrittenRow) && catalog.IsSystemColumnName(name)
 }
 
 func (s *scope) resolveColumn(names []string, location int32) (expr.Expr, error) {

@@ -25,7 +25,7 @@ func getTableRow(table *logical.Table) tableRow {
 
 // newRowSource returns a FROM item called name, with the column names of table and the values of row.
 func newRowSource(name string, table *catalog.Table, row tableRow) *source {
-	item := &source{name: name, schemaName: getSchemaName(name, table)}
+	item := &source{name: name, schemaName: getSchemaName(name, table), isWrittenRow: true}
 	for _, position := range table.ListVisibleColumns() {
 		item.columns = append(item.columns, target{name: table.Columns[position].Name, value: row[position]})
 	}

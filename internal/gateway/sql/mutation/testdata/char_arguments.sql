@@ -1,0 +1,11 @@
+CREATE TABLE transfers (id int PRIMARY KEY, currency char(4));
+INSERT INTO transfers VALUES (1, 'USD'), (2, 'EUR'), (3, 'USD'), (4, NULL);
+SELECT string_agg(DISTINCT currency, ',' ORDER BY currency DESC), array_agg(DISTINCT currency ORDER BY currency) FROM transfers;
+SELECT string_agg(DISTINCT currency, ',' ORDER BY id) FROM transfers;
+SELECT array_agg(DISTINCT (SELECT id % 2) ORDER BY (SELECT id % 2) DESC) FROM transfers;
+SELECT array_agg(DISTINCT (SELECT id % 2) ORDER BY (SELECT id % 3) DESC) FROM transfers;
+CREATE VIEW parities AS SELECT array_agg(DISTINCT (SELECT max(id) % 2 FROM transfers WHERE id <= t.id) ORDER BY (SELECT max(id) % 2 FROM transfers WHERE id <= t.id)) FROM transfers t;
+TABLE parities;
+SELECT concat_ws(currency, 'a', currency, 'b') FROM transfers ORDER BY id;
+DROP VIEW parities;
+DROP TABLE transfers;
