@@ -6,4 +6,4 @@
 - **Fix:** The binder expands each `*` over a join, subquery or function into column references (`recordStar`).
 - **Test:** `testViewDefinitions`.
 - **Cost:** Formatting binds a view whose relations have gained or lost a column.
-- **Not fixed:** The subquery remains where no reference can name a column (two of one name in unnamed or aliased items), and inside a join that has column aliases or whose whole row is read. Its effect on `GROUP BY` is fixed in bug-dump-of-view-over-join-with-column-aliases-fails.md. Its effect on a whole row in such a join's `ON` remains: `dump_changes_whole_row_inside_aliased_join.py` in testing/knownbugs shows it.
+- **Not fixed:** The subquery remains where no reference can name a column (two of one name in unnamed or aliased items), and inside a join that has column aliases or whose whole row is read. Its effect on `GROUP BY` is fixed in bug-dump-of-view-over-join-with-column-aliases-fails.md. If it would change a whole row, [the dump fails](bug-dump-changes-whole-row-inside-aliased-join.md).

@@ -285,6 +285,22 @@ func TestDumpNamesViewThatCannotBeLoaded(t *testing.T) {
 	require.ErrorContains(t, err, "view public.counts")
 }
 
+func TestDumpNamesViewThatWouldReadAnotherRow(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	client.MustRun(`CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE notes (note text);
+		CREATE VIEW pairs AS SELECT * FROM (orders JOIN notes ON EXISTS (SELECT orders.*)) joined (a, b);
+		ALTER TABLE orders ADD total int`)
+	writeDump(t, dsn)
+	for _, row := range []string{"orders", "orders.*"} {
+		client.MustRun("CREATE VIEW documents AS SELECT a FROM (orders JOIN notes ON to_jsonb(" + row + ") ? 'currency') joined (a); ALTER TABLE orders ADD currency text")
+		_, err := Write(t.Context(), dsn, io.Discard)
+		require.ErrorContains(t, err, "view public.documents")
+		client.MustRun("DROP VIEW documents; ALTER TABLE orders DROP currency")
+	}
+}
+
 func TestObsoleteDumpClientIsRefused(t *testing.T) {
 	t.Parallel()
 	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])

@@ -9,42 +9,49 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/jackc/pgerrcode"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
-// FormatViewQuery returns SQL that means in c what the query of view does.
+// FormatViewQuery returns SQL that means in c what the query of view does. If no SQL does, the error comes with the closest.
 func (c *Catalog) FormatViewQuery(view *Object) (string, error) {
-	query, hasWrappedRelation, err := c.updateViewQuery(view, false)
-	if hasWrappedRelation {
+	query, updater, err := c.updateViewQuery(view, false)
+	if updater.hasWrappedRelation {
 		// A subquery has no primary key that could determine its other columns.
-		query, _, err = c.updateViewQuery(view, true)
+		query, updater, err = c.updateViewQuery(view, true)
 	}
 	if err != nil {
 		return "", err
 	}
-	return parser.FormatQuery(query)
+	text, err := parser.FormatQuery(query)
+	if err == nil && updater.changedRowName != "" {
+		err = sqlerror.Newf(pgerrcode.FeatureNotSupported, "the definition of view %s cannot be written, since it reads both the whole row of %s "+
+			"and its columns by position, and those columns have changed", FormatName(view), updater.changedRowName).WithHint("Replace the view.")
+	}
+	return text, err
 }
 
-func (c *Catalog) updateViewQuery(view *Object, groupsDependentColumns bool) (query *pg.Node, hasWrappedRelation bool, err error) {
+func (c *Catalog) updateViewQuery(view *Object, groupsDependentColumns bool) (query *pg.Node, updater viewUpdater, err error) {
 	text := textUpdater.UpdateView(c, view, groupsDependentColumns)
 	query, err = parser.ParseQuery(text)
 	if err != nil {
-		return nil, false, err
+		return nil, updater, err
 	}
 	syntaxtree.Walk(query, func(node *pg.Node) bool {
 		c.updateTypeName(node.GetTypeCast().GetTypeName().GetNames(), view.Dependencies)
 		c.updateNameLiterals(node, view.Dependencies, view.View.SearchPath)
 		return true
 	})
-	updater := viewUpdater{Catalog: c, view: view, text: text}
+	updater = viewUpdater{Catalog: c, view: view, text: text}
 	// Each query precedes those inside it, whose FROM items it thus sees unchanged.
 	for _, query := range listMessages[*pg.SelectStmt](query) {
 		for _, item := range listFromItems(query.FromClause, false) {
 			updater.updateRelation(query, item)
 		}
 	}
-	return query, updater.hasWrappedRelation, nil
+	return query, updater, nil
 }
 
 func listMessages[T proto.Message](root proto.Message) (matches []T) {
@@ -99,6 +106,8 @@ type viewUpdater struct {
 	lastNameIndex int
 	// hasWrappedRelation reports that a subquery has replaced a relation.
 	hasWrappedRelation bool
+	// changedRowName is that of such a relation whose whole row the query reads, or "".
+	changedRowName string
 }
 
 func (u *viewUpdater) isInQuery(name string) bool {
@@ -172,6 +181,9 @@ func (u *viewUpdater) updateRelation(query *pg.SelectStmt, item fromItem) {
 	if hasOtherColumns && !expandStars(query, item, columns) {
 		// A subquery is the last resort, since it has neither the table's primary key nor its whole row.
 		relation.Alias, u.hasWrappedRelation = nil, true
+		if readsWholeRow(query, alias.Aliasname, columns) {
+			u.changedRowName = alias.Aliasname
+		}
 		projection := &pg.SelectStmt{FromClause: []*pg.Node{{Node: item.Node.Node}}, Op: pg.SetOperation_SETOP_NONE, LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT}
 		projection.TargetList = listRecordedTargets(columns, func(column columnMapping) *pg.Node {
 			return pg.MakeResTargetNodeWithNameAndVal(column.recorded, pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(column.current)}, 0), 0)
@@ -184,6 +196,21 @@ func (u *viewUpdater) updateRelation(query *pg.SelectStmt, item fromItem) {
 	if alias.Aliasname == relation.Relname && len(alias.Colnames) == 0 {
 		relation.Alias = nil
 	}
+}
+
+// readsWholeRow reports whether query uses the FROM item with the name as one value. A select list expands name.* instead.
+func readsWholeRow(query *pg.SelectStmt, name string, columns []columnMapping) bool {
+	isExpanded := map[*pg.ColumnRef]bool{}
+	for _, target := range listMessages[*pg.ResTarget](query) {
+		isExpanded[target.Val.GetColumnRef()] = true
+	}
+	isColumn := slices.ContainsFunc(columns, func(column columnMapping) bool { return column.recorded == name })
+	shadowed := listShadowedReferences(query, name)
+	return slices.ContainsFunc(listMessages[*pg.ColumnRef](query), func(reference *pg.ColumnRef) bool {
+		parts := listNameParts(reference)
+		return shadowed[reference].Node == nil &&
+			(!isColumn && slices.Equal(parts, []string{name}) || !isExpanded[reference] && slices.Equal(parts, []string{name, ""}))
+	})
 }
 
 // listColumnAliases gives columns their recorded names, and hides each added one that could capture a name of the query.

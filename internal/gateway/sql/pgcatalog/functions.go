@@ -144,8 +144,8 @@ func formatView(objects *Objects, values []types.Datum) types.Datum {
 	if view == nil || view.View == nil {
 		return types.Null
 	}
-	query, err := objects.catalog.FormatViewQuery(view)
-	if err != nil {
+	query, _ := objects.catalog.FormatViewQuery(view) // A reader is better served by the closest text than by none.
+	if query == "" {
 		return types.Null
 	}
 	return types.NewText(" " + query + ";")
