@@ -69,8 +69,9 @@ func (m *member) handleJoin(source link, request *replicationpb.JoinRequest) {
 		m.startSnapshot(m.configuration.getPeer(request.GetMember().GetReplicaId()))
 		return
 	}
-	// A new replica knows only the nodes of its assignment.
-	if leader := m.configuration.getPeer(m.leaderID); leader != nil && !isNamed(m.assignment.Load(), leader.node.ID) {
+	// A new replica knows only the nodes of its assignment. In meta, those may lack the address of a replaced member.
+	if leader := m.configuration.getPeer(m.leaderID); leader != nil &&
+		(!isNamed(m.assignment.Load(), leader.node.ID) || m.groupID == metaGroupID && leader.node.ID != m.host.self.ID) {
 		sendProto(leader.controlLink, methodJoin, request)
 	}
 	if m.leading == nil || request.GetMinEpoch() > m.configuration.getEpoch() {

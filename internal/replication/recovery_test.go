@@ -206,6 +206,32 @@ func TestMetaMemberIsReplacedAtANewAddress(t *testing.T) {
 	})
 }
 
+func TestRestartedMetaMemberFindsAReplacementThatLeads(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		formerAddress := c.metaAddresses[2]
+		c.crash(c.metas[2])
+		c.metas[2] = &machine{address: "replacement", metaID: 3, disk: newDisk(&c.counters)}
+		c.metaAddresses[2] = "replacement"
+		c.start(c.metas[2])
+		c.waitUntilHealthy()
+		restartWithFormerList := func(member *machine) {
+			c.crash(member)
+			time.Sleep(5 * time.Second)
+			c.metaAddresses[2] = formerAddress
+			c.start(member)
+			c.metaAddresses[2] = "replacement"
+			c.waitUntilHealthy()
+		}
+		for range 100 {
+			if leader := c.findLeaderMachine(0); leader != c.metas[2] {
+				restartWithFormerList(leader)
+			}
+		}
+		require.Same(t, c.metas[2], c.findLeaderMachine(0))
+		restartWithFormerList(c.metas[0])
+	})
+}
+
 func TestSmallMetaGroupsRestart(t *testing.T) {
 	for _, memberCount := range []int{1, 2, 3} {
 		synctest.Test(t, func(t *testing.T) {

@@ -140,6 +140,8 @@ func TestProtocol(t *testing.T) {
 		"a wrong user, password or database is refused":    testAuthentication,
 		"a snapshot is newer than its Execute":             testFreshSnapshot,
 		"a portal in a block has the snapshot of its Bind": testBoundSnapshot,
+		"a portal misses the snapshot of a key check":      testBoundBeforeKeyCheck,
+		"a portal keeps a first write from restarting":     testBoundBeforeFirstWrite,
 		"a disconnect closes held cursors":                 testHeldCursorDisconnect,
 		"a cancel request needs its key":                   testCancelRequest,
 		"a disconnect stops the statement":                 testDisconnect,
@@ -226,6 +228,30 @@ func testBoundSnapshot(t *testing.T, _ *cluster.Cluster, client, writer *sqltest
 	receiveUntil(t, client, "ReadyForQuery")
 	writer.MustRun("INSERT INTO bound VALUES (1)")
 	client.Expect("FETCH ALL page; COMMIT", "FETCH 0\nCOMMIT")
+}
+
+func bindPage(text string) messages {
+	return messages{&pgproto3.Parse{Query: text}, &pgproto3.Bind{DestinationPortal: "page"}}
+}
+
+func testBoundBeforeKeyCheck(t *testing.T, _ *cluster.Cluster, client, writer *sqltest.Client) {
+	writer.MustRun(`CREATE TABLE parents (id int PRIMARY KEY); INSERT INTO parents VALUES (1); CREATE TABLE events (id int);
+		CREATE TABLE children (parent_id int REFERENCES parents DEFERRABLE INITIALLY DEFERRED)`)
+	client.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM parents")
+	writer.MustRun("INSERT INTO events VALUES (1)")
+	send(t, client, slices.Concat(bindPage("TABLE events"), execute("SET CONSTRAINTS ALL IMMEDIATE"), messages{&pgproto3.Sync{}})...)
+	receiveUntil(t, client, "ReadyForQuery")
+	client.Expect("FETCH ALL page; COMMIT", "FETCH 0\nCOMMIT")
+}
+
+func testBoundBeforeFirstWrite(t *testing.T, _ *cluster.Cluster, client, writer *sqltest.Client) {
+	writer.MustRun("CREATE TABLE counters (value int); INSERT INTO counters VALUES (0)")
+	writer.MustRun("BEGIN; UPDATE counters SET value = 1")
+	client.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ")
+	send(t, client, slices.Concat(bindPage("TABLE counters"), execute("UPDATE counters SET value = value + 1"), messages{&pgproto3.Sync{}})...)
+	writer.WaitUntil(fmt.Sprintf("SELECT cardinality(pg_blocking_pids(%d))", client.PID()), "1")
+	writer.MustRun("COMMIT")
+	require.Contains(t, receiveUntil(t, client, "ReadyForQuery"), "ErrorResponse 40001")
 }
 
 func testStalledTimeout(t *testing.T, c *cluster.Cluster, client, observer *sqltest.Client) {

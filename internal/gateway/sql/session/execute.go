@@ -38,6 +38,11 @@ func (p *portal) execute(maxRowCount int64, isSyncNext bool) (err error) {
 	p.backend.BeginStatement(text, p.settings.Current)
 	err = p.statements.checkNotFailed(p.prepared)
 	if err == nil {
+		if !p.isStarted && p.prepared.isWriting && !p.transaction.IsReadCommitted() && !p.transaction.IsSnapshotUsed() {
+			// They fix the snapshot, which a first statement could otherwise replace.
+			p.transaction.BeginStatement()
+			p.portals.startOthers(p)
+		}
 		p.transaction.BeginStatement()
 		err = p.run(maxRowCount, isSyncNext)
 		p.transaction.EndStatement()
@@ -234,7 +239,8 @@ func (p *portal) openQuery(plan *cachedPlan, isAnalyzed bool) (*exec.Query, erro
 		p.transaction.RecordReads(plan.Statement)
 		p.queryRead = p.transaction.GetQueryRead()
 	}
-	if isWriting(plan) {
+	// The statement of a foreign key may run at a later snapshot, and writes only after the client's.
+	if isWriting(plan) && !p.isInternal {
 		p.portals.startOthers(p)
 	}
 	values := p.settings.Current

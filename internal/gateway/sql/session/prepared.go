@@ -53,9 +53,10 @@ type preparedStatement struct {
 	isWriting       bool
 	isMutation      bool
 	parameterTypes  []types.Type
-	// transactionNumber is that of the transaction which inferred parameterTypes. hasHiddenTypes reports that the client has not seen them.
-	transactionNumber uint64
-	hasHiddenTypes    bool
+	// parameterTypes were inferred by the transaction with transactionNumber, under the committed catalog with catalogVersion.
+	transactionNumber, catalogVersion uint64
+	// hasHiddenTypes reports that the client has not seen them.
+	hasHiddenTypes bool
 	// columns is nil if the statement returns no rows.
 	columns []planner.ResultColumn
 	// predatesUpgrade reports that columns are those of cluster version 2. hasLegacySyntax is set once the cached plan
@@ -151,12 +152,13 @@ func (s *statementSet) describe(prepared *preparedStatement) (err error) {
 		}
 		prepared.describedPlanID, prepared.isWriting, prepared.isMutation = plan.Compiled.id, isWriting(plan), plan.Mutation != nil
 		prepared.parameterTypes = plan.ParameterTypes
+		prepared.transactionNumber, prepared.catalogVersion = s.transaction.GetNumber(), s.getCommittedVersion()
 		prepared.columns = getResultColumns(plan.Statement)
 	}
 	if !prepared.isQuery {
 		prepared.columns, err = s.describeUtility(prepared.utility)
 	}
-	prepared.isDescribed, prepared.transactionNumber = true, s.transaction.GetNumber()
+	prepared.isDescribed = true
 	return err
 }
 
@@ -194,7 +196,7 @@ func (s *statementSet) getPlan(prepared *preparedStatement, memory expr.Memory) 
 	keepsParameterTypes := slices.EqualFunc(plan.ParameterTypes, prepared.parameterTypes, types.Type.IsVersionOf)
 	// PostgreSQL would have kept another transaction from changing them until this one ends. A value of the old type would
 	// miss both the USING expression and the input function of the new type.
-	if !keepsParameterTypes && prepared.transactionNumber == s.transaction.GetNumber() && !s.transaction.HasSchemaChanges() {
+	if !keepsParameterTypes && prepared.transactionNumber == s.transaction.GetNumber() && prepared.catalogVersion != s.getCommittedVersion() {
 		if !prepared.hasHiddenTypes {
 			return nil, errParameterTypesChanged
 		}
@@ -215,6 +217,11 @@ func (s *statementSet) getPlan(prepared *preparedStatement, memory expr.Memory) 
 	}
 	prepared.describedPlanID, prepared.parameterTypes = plan.Compiled.id, plan.ParameterTypes
 	return plan, nil
+}
+
+// getCommittedVersion returns the version of the snapshot's catalog, without the transaction's own changes.
+func (s *statementSet) getCommittedVersion() uint64 {
+	return s.transaction.GetReader().Snapshot().Catalog.Version
 }
 
 func haveSameTypes(left, right []planner.ResultColumn) bool {

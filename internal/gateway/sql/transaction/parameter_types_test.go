@@ -19,9 +19,10 @@ const changePaymentTypes = `ALTER TYPE state RENAME TO old_state; CREATE TYPE st
 func TestParametersBesideTypeChange(t *testing.T) {
 	t.Parallel()
 	runPairTests(t, map[string]func(clientPair){
-		"text is parsed as the new type":    testParametersAreParsedAgain,
-		"a binary value gives 40001":        testBinaryParameterOfOldType,
-		"a described statement gives 40001": testDescribedParameterOfOldType,
+		"text is parsed as the new type":       testParametersAreParsedAgain,
+		"a binary value gives 40001":           testBinaryParameterOfOldType,
+		"a described statement gives 40001":    testDescribedParameterOfOldType,
+		"a change of the search path does not": testParameterUnderOtherSearchPath,
 	})
 }
 
@@ -54,10 +55,17 @@ func testBinaryParameterOfOldType(c clientPair) {
 
 func testDescribedParameterOfOldType(c clientPair) {
 	c.second.MustRun(createPayments)
-	c.first.MustRun("BEGIN")
+	c.first.MustRun("BEGIN; CREATE TABLE staging (id int)")
 	_, err := c.first.Prepare(c.t.Context(), "update", "UPDATE payments SET paid_at = $1", nil)
 	require.NoError(c.t, err)
 	c.second.MustRun(changePaymentTypes)
 	assert.ErrorContains(c.t, c.first.ExecPrepared(c.t.Context(), "update", [][]byte{[]byte("2024-06-01 12:00")}, nil, nil).Read().Err, "40001")
+	c.first.MustRun("ROLLBACK")
+}
+
+func testParameterUnderOtherSearchPath(c clientPair) {
+	c.first.MustRun(createPayments + "; CREATE SCHEMA tenant; CREATE TABLE tenant.payments (amount bigint)")
+	c.first.MustRun("BEGIN; PREPARE pay AS UPDATE payments SET amount = $1; SET LOCAL search_path = tenant")
+	c.first.Expect("EXECUTE pay(1)", "UPDATE 0")
 	c.first.MustRun("ROLLBACK")
 }
