@@ -83,6 +83,11 @@ func (t *Transaction) MoveTo(next *read.Reader) {
 	t.reader = next
 }
 
+// GetEarlierWrites returns the transaction as the current statement reads it, also after EndStatement.
+func (t *Transaction) GetEarlierWrites() read.Transaction {
+	return earlierWrites{t, t.statement.visibleSequence}
+}
+
 // earlierWrites is a transaction as of a sequence.
 type earlierWrites struct {
 	*Transaction

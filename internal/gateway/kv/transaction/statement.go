@@ -24,6 +24,8 @@ type Statement struct {
 	// A version above readTimestamp is a conflict.
 	readTimestamp uint64
 	start         Savepoint
+	// visibleSequence is that of the transaction before the statement.
+	visibleSequence uint32
 	// isNoWait is set in the copy of a flush that must not wait.
 	isNoWait bool
 }
@@ -43,6 +45,7 @@ func (t *Transaction) BeginStatement(statement Statement) {
 		_ = t.Fail(errors.New("kv: a statement began while the previous one had unprepared writes"))
 	}
 	statement.start, statement.readTimestamp = t.GetSavepoint(), t.reader.Snapshot().Timestamp
+	statement.visibleSequence = t.visibleSequence
 	if statement.IsPlainInsert && statement.IsLastOfSnapshot {
 		statement.readTimestamp = math.MaxUint64
 	}

@@ -47,7 +47,8 @@ func (t *Transaction) CheckExpectedEntries(ctx context.Context) error {
 	if err := reader.Begin(ctx); err != nil {
 		return err
 	}
-	reader.SetTransaction(t.writes)
+	// The statement itself may have changed an entry.
+	reader.SetTransaction(t.writes.GetEarlierWrites())
 	defer reader.SetTransaction(nil)
 	for entries := range slices.Chunk(t.statement.expectedEntries.entries, maxCheckedEntryCount) {
 		if err := checkEntries(ctx, reader, entries, maxCheckReplyBytes); err != nil {
