@@ -10,3 +10,4 @@
   with two actions took 7.2 s, and 20,000 reached a timeout of 70 s. A real violation of RESTRICT took 0.07 s with 2,000 parents and 0.55 s with 30,000.
   The keys of a statement's first actions stay in memory until all actions end.
 - **Rejected:** Merging runs of rows into batches again would change the order of the next level's actions.
+- **Later:** [Ranges of rows replaced the single rows and the test of RESTRICT](bug-violation-of-foreign-key-action-is-reported-slowly.md).

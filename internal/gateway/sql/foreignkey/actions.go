@@ -2,7 +2,8 @@ package foreignkey
 
 import (
 	"cmp"
-	"iter"
+	"maps"
+	"math"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -12,39 +13,42 @@ import (
 )
 
 // An action runs for a whole batch of keys, whereas PostgreSQL runs all actions of one row before those of the next. If
-// that may be why an action has violated a constraint, the actions are undone and repeated row by row.
+// that may be why an action has violated a constraint, the actions are undone and repeated in the order of the rows.
 
-// maxUnprobedKeyCount is the number of keys above which that repetition is slow, and is preceded by a run with restrictLast.
-const maxUnprobedKeyCount = 2048
-
-// actionOrder is the order in which an actionRun runs its actions.
-type actionOrder uint8
-
-const (
-	batchByBatch actionOrder = iota
-	// restrictLast postpones ON DELETE RESTRICT. A child that it still finds is one that no action removes.
-	restrictLast
-	rowByRow
-)
+// maxOrderedActionCount bounds the actions that are run singly only to queue further ones in PostgreSQL's order.
+const maxOrderedActionCount = 2048
 
 // actionRun runs the actions of one statement's changes, and theirs in turn.
 type actionRun struct {
 	host    Host
 	queue   *Queue
 	changes *Recorder
-	// checks has the batches without an action.
-	checks      []*batch
+	actionProgress
 	actionCount int
-	order       actionOrder
-	// keyCount is the number of keys with an action that have been queued.
-	keyCount int
+	// sourceNumbers is nil unless the run follows the order of the rows.
+	sourceNumbers map[actionSource]int
+	// orderedActionCount counts towards maxOrderedActionCount.
+	orderedActionCount int
+	// furtherKeyCount is the number of keys with an action that other actions have queued.
+	furtherKeyCount int
+	hasSeveralKeys  bool
 	// mayDependOnOrder reports that an action has had several keys while another could change the violating rows.
 	mayDependOnOrder bool
-	// hasRemainingChild reports that a postponed RESTRICT has failed.
-	hasRemainingChild bool
 }
 
-// actionSource identifies the batch that splitByRow has divided. Its parts count as one statement for rowMoves.
+// actionProgress is the part of an actionRun that is undone with its writes.
+type actionProgress struct {
+	// Each element of pending has the batches of one statement.
+	pending [][]*batch
+	// checks has the batches without an action.
+	checks []*batch
+	// queuedBatchCount is the number of batches with an action that have been queued.
+	queuedBatchCount int
+	moves            rowMoves
+	moveBytes        int
+}
+
+// actionSource identifies the batch that selectRows has divided. Its parts count as one statement for rowMoves.
 type actionSource struct {
 	childID      uint32
 	name         string
@@ -67,107 +71,137 @@ func isViolation(err error) bool {
 }
 
 func (r *actionRun) runActions() error {
-	if !slices.ContainsFunc(r.changes.batches, hasAction) {
-		return r.runBatches()
+	r.pending, r.queuedBatchCount = [][]*batch{r.changes.batches}, countActions(r.changes.batches)
+	if r.queuedBatchCount == 0 {
+		return r.runBatches(r.changes.batches)
 	}
-	initial, undo := *r.queue, r.host.TakeWriteSavepoint()
-	repeatActions := func(order actionOrder) error {
-		if err := undo(); err != nil {
-			return err
-		}
-		*r.queue, *r = initial, actionRun{host: r.host, queue: r.queue, changes: r.changes, order: order}
-		return r.runBatches()
+	if slices.ContainsFunc(r.changes.batches, func(b *batch) bool { return b.change == parentUpdated }) && r.changes.reusesKeys() {
+		r.moves = rowMoves{}
 	}
-	violation := r.runBatches()
-	if !r.mayDependOnOrder || !isViolation(violation) {
-		return violation
+	undo := r.takeSavepoint()
+	if err := r.runPending(r.runBatches); !r.mayDependOnOrder || !isViolation(err) {
+		return err
 	}
-	if r.keyCount > maxUnprobedKeyCount && sqlerror.HasCode(violation, pgerrcode.RestrictViolation) {
-		if err := repeatActions(restrictLast); r.hasRemainingChild || err != nil && !isViolation(err) {
-			return err
-		}
+	if err := undo(); err != nil {
+		return err
 	}
-	return repeatActions(rowByRow)
+	if r.furtherKeyCount > maxOrderedActionCount {
+		// Their order could not be kept to the end.
+		r.orderedActionCount = maxOrderedActionCount
+	}
+	r.pending, r.sourceNumbers = [][]*batch{r.changes.batches}, map[actionSource]int{}
+	return r.runPending(r.runInRowOrder)
 }
 
-// runBatches leaves r.changes as it is, so that it can be repeated.
-func (r *actionRun) runBatches() error {
-	q := r.queue
-	var moves rowMoves
-	if slices.ContainsFunc(r.changes.batches, func(b *batch) bool { return b.change == parentUpdated }) && r.changes.reusesKeys() {
-		moves = rowMoves{}
+func (r *actionRun) takeSavepoint() (undo func() error) {
+	queue, progress, undoWrites := *r.queue, r.actionProgress, r.host.TakeWriteSavepoint()
+	progress.moves = maps.Clone(r.moves)
+	return func() error {
+		*r.queue, r.actionProgress = queue, progress
+		return undoWrites()
 	}
-	sourceNumbers := map[actionSource]int{}
-	moveBytes, hasSeveralKeys := 0, false
-	var postponed []*batch
-	// Each element has the batches of one statement.
-	pending := [][]*batch{r.changes.batches}
-	queuedBatchCount := r.countActions(r.changes.batches)
-	for isFirst := true; len(pending) > 0; isFirst = false {
-		batches := slices.Values(pending[0])
-		if r.order == rowByRow {
-			batches = splitByRow(pending[0])
-		}
-		for b := range batches {
-			if b.change != childWritten {
-				q.ownParents = nil
-			}
-			if !hasAction(b) {
-				r.checks = append(r.checks, b)
-				continue
-			}
-			if r.order == restrictLast && b.change == parentDeleted && b.OnDelete == catalog.Restrict {
-				postponed = append(postponed, b)
-				continue
-			}
-			hasSeveralKeys = hasSeveralKeys || len(b.columns[0]) > 1
-			further, err := b.runAction(r.host, moves)
-			if err != nil {
-				r.mayDependOnOrder = hasSeveralKeys && hasOtherAction(b) && queuedBatchCount > 1
-				return err
-			}
-			q.sizeBytes += further.GetSizeBytes()
-			if further == nil {
-				continue
-			}
-			r.actionCount++
-			sourceNumber := r.actionCount
-			if r.order == rowByRow {
-				source := actionSource{b.Child.ID, b.Name, b.change, b.sourceNumber}
-				sourceNumber = cmp.Or(sourceNumbers[source], sourceNumber)
-				sourceNumbers[source] = sourceNumber
-			}
-			for _, next := range further.batches {
-				next.sourceNumber = sourceNumber
-			}
-			if further.moves != nil {
-				further.moves.apply()
-				moveBytes += further.moves.sizeBytes
-			}
-			q.unvalidatedWrites = append(q.unvalidatedWrites, further.unvalidatedWrites...)
-			pending, queuedBatchCount = append(pending, further.batches), queuedBatchCount+r.countActions(further.batches)
+}
+
+// runPending passes the batches of each statement to run. It leaves r.changes as it is, so that it can be repeated.
+func (r *actionRun) runPending(run func([]*batch) error) error {
+	for isFirst := true; len(r.pending) > 0; isFirst = false {
+		if err := run(r.pending[0]); err != nil {
+			return err
 		}
 		// The batches of r.changes stay in memory for a repetition.
 		if !isFirst {
-			q.sizeBytes -= sumActionBytes(pending[0])
+			r.queue.sizeBytes -= sumActionBytes(r.pending[0])
 		}
-		pending[0], pending = nil, pending[1:]
+		r.pending[0], r.pending = nil, r.pending[1:]
 	}
-	q.sizeBytes -= moveBytes + sumActionBytes(r.changes.batches)
-	for _, b := range postponed {
-		if err := b.checkNoChild(r.host); err != nil {
-			r.hasRemainingChild = isViolation(err)
+	r.queue.sizeBytes -= r.moveBytes + sumActionBytes(r.changes.batches)
+	return nil
+}
+
+func (r *actionRun) runBatches(batches []*batch) error {
+	for _, b := range batches {
+		if b.change != childWritten {
+			r.queue.ownParents = nil
+		}
+		if !hasAction(b) {
+			r.checks = append(r.checks, b)
+			continue
+		}
+		r.hasSeveralKeys = r.hasSeveralKeys || len(b.columns[0]) > 1
+		further, err := b.runAction(r.host, r.moves)
+		if err != nil {
+			r.mayDependOnOrder = r.hasSeveralKeys && hasOtherAction(b) && r.queuedBatchCount > 1
 			return err
+		}
+		if further != nil {
+			r.queueChanges(b, further)
 		}
 	}
 	return nil
 }
 
-// countActions returns the number of batches with an action, and adds their keys to r.keyCount.
-func (r *actionRun) countActions(batches []*batch) (batchCount int) {
+// queueChanges follows the action of b, which has made the changes further.
+func (r *actionRun) queueChanges(b *batch, further *Recorder) {
+	r.actionCount++
+	sourceNumber := r.actionCount
+	if r.sourceNumbers != nil {
+		source := actionSource{b.Child.ID, b.Name, b.change, b.sourceNumber}
+		sourceNumber = cmp.Or(r.sourceNumbers[source], sourceNumber)
+		r.sourceNumbers[source] = sourceNumber
+	}
+	for _, next := range further.batches {
+		next.sourceNumber = sourceNumber
+		r.furtherKeyCount += len(next.rowNumbers)
+	}
+	if further.moves != nil {
+		further.moves.apply()
+		r.moveBytes += further.moves.sizeBytes
+	}
+	r.queue.sizeBytes += further.sizeBytes
+	r.queue.unvalidatedWrites = append(r.queue.unvalidatedWrites, further.unvalidatedWrites...)
+	r.pending, r.queuedBatchCount = append(r.pending, further.batches), r.queuedBatchCount+countActions(further.batches)
+}
+
+// runInRowOrder runs the actions of ever longer ranges of rows. It undoes and halves a range that violates a constraint, so only
+// the violation of a single row stands. It does the same if a range queues further actions, whose order depends on it.
+func (r *actionRun) runInRowOrder(batches []*batch) error {
+	if err := r.runBatches(slices.DeleteFunc(slices.Clone(batches), hasAction)); err != nil {
+		return err
+	}
+	for startRow, rowCount := 0, 1; ; {
+		parts, endRow := selectRows(batches, startRow, rowCount)
+		if len(parts) == 0 {
+			return nil
+		}
+		var undo func() error
+		if rowCount > 1 {
+			undo = r.takeSavepoint()
+		}
+		previousBatchCount := r.queuedBatchCount
+		err := r.runBatches(parts)
+		needsOrder := err == nil && r.queuedBatchCount > previousBatchCount && r.orderedActionCount < maxOrderedActionCount
+		if needsOrder {
+			r.orderedActionCount += len(parts) + r.queuedBatchCount - previousBatchCount
+		}
+		switch {
+		case undo != nil && (needsOrder || isViolation(err)):
+			err, rowCount = undo(), rowCount/2
+		case needsOrder:
+			startRow = endRow
+		default:
+			startRow, rowCount = endRow, rowCount*2
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// countActions returns the number of batches with an action.
+func countActions(batches []*batch) (batchCount int) {
 	for _, b := range batches {
 		if hasAction(b) {
-			batchCount, r.keyCount = batchCount+1, r.keyCount+len(b.columns[0])
+			batchCount++
 		}
 	}
 	return batchCount
@@ -182,32 +216,27 @@ func sumActionBytes(batches []*batch) (sizeBytes int) {
 	return sizeBytes
 }
 
-// splitByRow yields the batches without an action, and then a batch for each key with one, in the order of the rows and
-// then of the constraints.
-func splitByRow(batches []*batch) iter.Seq[*batch] {
-	type cursor struct {
-		*batch
-		keyIndex int
-	}
-	return func(yield func(*batch) bool) {
-		var cursors []*cursor
-		for _, b := range batches {
-			if hasAction(b) {
-				cursors = append(cursors, &cursor{batch: b})
-			} else if !yield(b) {
-				return
-			}
-		}
-		for len(cursors) > 0 {
-			first := slices.MinFunc(cursors, func(a, b *cursor) int {
-				return cmp.Or(cmp.Compare(a.rowNumbers[a.keyIndex], b.rowNumbers[b.keyIndex]), cmp.Compare(a.referenceIndex, b.referenceIndex))
-			})
-			part := first.selectKeys([]int{first.keyIndex})
-			if part.sourceNumber = first.sourceNumber; !yield(part) {
-				return
-			}
-			first.keyIndex++
-			cursors = slices.DeleteFunc(cursors, func(c *cursor) bool { return c.keyIndex == len(c.rowNumbers) })
+// selectRows returns, in the order of the constraints, the parts of batches with the actions of rowCount consecutive rows. The
+// first is the earliest row from startRow on that has an action, and endRow follows the last.
+func selectRows(batches []*batch, startRow, rowCount int) (parts []*batch, endRow int) {
+	endRow = math.MaxInt
+	for _, b := range batches {
+		if start, _ := slices.BinarySearch(b.rowNumbers, startRow); start < len(b.rowNumbers) {
+			endRow = min(endRow, b.rowNumbers[start]+rowCount)
 		}
 	}
+	for _, b := range batches {
+		start, _ := slices.BinarySearch(b.rowNumbers, startRow)
+		end, _ := slices.BinarySearch(b.rowNumbers, endRow)
+		if start == end {
+			continue
+		}
+		part := &batch{Reference: b.Reference, change: b.change, sourceNumber: b.sourceNumber, referenceIndex: b.referenceIndex}
+		for _, values := range b.columns {
+			part.columns = append(part.columns, values[start:end])
+		}
+		parts = append(parts, part)
+	}
+	slices.SortStableFunc(parts, func(a, b *batch) int { return cmp.Compare(a.referenceIndex, b.referenceIndex) })
+	return parts, endRow
 }

@@ -31,7 +31,7 @@ func (q *Queue) Enforce(host Host, changes *Recorder) error {
 	q.ownParents = append(q.ownParents, changes.ownParents...)
 	q.ownParents = q.ownParents[max(len(q.ownParents)-maxOwnParentCount, 0):]
 	q.unvalidatedWrites = append(q.unvalidatedWrites, changes.unvalidatedWrites...)
-	run := actionRun{host: host, queue: q, changes: changes, order: batchByBatch}
+	run := actionRun{host: host, queue: q, changes: changes}
 	if err := run.runActions(); err != nil {
 		return err
 	}

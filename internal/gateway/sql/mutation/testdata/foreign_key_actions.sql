@@ -120,3 +120,11 @@ DELETE FROM workers
 DELETE FROM duties WHERE owner_id IS NULL
 DELETE FROM workers
 SELECT (SELECT count(*) FROM workers), count(*) FROM duties
+-- Among many parents, the actions of the next level still follow the order of the rows.
+CREATE TABLE writers (id int PRIMARY KEY); INSERT INTO writers SELECT generate_series(1, 5000)
+CREATE TABLE drafts (id int PRIMARY KEY, first_id int REFERENCES writers ON DELETE CASCADE, second_id int REFERENCES writers ON DELETE CASCADE)
+CREATE TABLE citations (target_id int REFERENCES drafts ON DELETE RESTRICT, source_id int REFERENCES drafts ON DELETE CASCADE)
+INSERT INTO drafts VALUES (1, NULL, 4000), (2, 4001, NULL), (3, 4900, NULL); INSERT INTO citations VALUES (2, 1), (3, NULL)
+DELETE FROM writers
+DELETE FROM writers WHERE id <> 4900
+SELECT (SELECT count(*) FROM writers), (SELECT count(*) FROM drafts), count(*) FROM citations
