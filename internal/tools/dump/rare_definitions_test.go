@@ -38,6 +38,17 @@ func TestTypesOfIdentitySequencesAreRestored(t *testing.T) {
 	}
 }
 
+func TestTypesOfSerialSequencesAreRestored(t *testing.T) {
+	t.Parallel()
+	for _, client := range restoreOnBothServers(t, `CREATE TABLE items (narrow bigserial, renamed serial, wide serial);
+		ALTER SEQUENCE items_narrow_seq AS smallint; ALTER SEQUENCE items_renamed_seq AS bigint; ALTER SEQUENCE items_wide_seq AS bigint;
+		ALTER SEQUENCE items_renamed_seq RENAME TO numbers; SELECT setval('items_wide_seq', 5000000000), setval('numbers', 6000000000)`, "DROP TABLE items") {
+		client.Expect("SELECT data_type FROM pg_sequences ORDER BY sequencename", "smallint\nbigint\nbigint")
+		client.Expect("SELECT data_type FROM information_schema.columns WHERE table_name = 'items' ORDER BY column_name", "bigint\ninteger\ninteger")
+		client.Expect("SELECT nextval('items_wide_seq'), nextval('numbers')", "5000000001|6000000001")
+	}
+}
+
 func TestDefaultThatNamesOwnSequenceIsRestored(t *testing.T) {
 	t.Parallel()
 	for _, client := range restoreOnBothServers(t, `CREATE TABLE items (id serial, copy int DEFAULT currval('items_id_seq'), other int);

@@ -70,7 +70,7 @@ func (i *Index) formatOptions() string {
 func (t *Table) formatColumn(c *Column) string {
 	definition := QuoteName(c.Name) + " " + formatColumnType(c.Type)
 	if t.hasDefaultSerialName(c) {
-		definition = QuoteName(c.Name) + " serial" + strconv.Itoa(c.Sequence.SizeBytes)
+		definition = QuoteName(c.Name) + " serial" + strconv.Itoa(int(c.Type.Size()))
 	}
 	if c.Collation != "" {
 		definition += " COLLATE " + QuoteName(c.Collation)

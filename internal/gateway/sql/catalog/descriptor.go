@@ -36,7 +36,7 @@ func (t *Table) EncodeDescriptor() ([]byte, error) {
 	if err := checkEnumCopies(t); err != nil {
 		return nil, err
 	}
-	body, err := json.Marshal(t)
+	body, err := json.Marshal(t.omitDefaultNames())
 	if err != nil {
 		return nil, fmt.Errorf("encode descriptor of table %q: %w", t.Name, err)
 	}
@@ -85,7 +85,8 @@ func DecodeDescriptor(id uint32, version uint64, descriptor []byte) (*Table, err
 		return nil, fmt.Errorf("descriptor of table %d does not have format version %d to %d", id, baseFormatVersion, latestFormatVersion)
 	}
 	table := &Table{ID: id, Version: version}
-	if err := json.Unmarshal(descriptor[1:], table); err != nil {
+	stored := storedTable{Table: table}
+	if err := json.Unmarshal(descriptor[1:], &stored); err != nil {
 		return nil, fmt.Errorf("decode descriptor of table %d: %w", id, err)
 	}
 	if !table.hasValidIndexes() {
@@ -94,6 +95,7 @@ func DecodeDescriptor(id uint32, version uint64, descriptor []byte) (*Table, err
 	if err := table.checkIndexExpressions(); err != nil {
 		return nil, fmt.Errorf("decode descriptor of table %d: %w", id, err)
 	}
+	stored.restoreDefaultNames()
 	table.BuildLayouts()
 	return table, nil
 }
@@ -116,6 +118,7 @@ func (t *Table) BuildLayouts() {
 	}
 	primary := t.GetPrimaryIndex()
 	t.ComputedColumns, t.functionVariants = nil, t.findFunctionVariants()
+	t.constraintNames = t.listConstraintNames()
 	for _, index := range t.Indexes {
 		layout := &encoding.IndexLayout{IndexID: index.ID, IsUnique: index.Unique, BucketCount: index.BucketCount}
 		layout.Computation = t.addComputation(index)

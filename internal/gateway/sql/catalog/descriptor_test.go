@@ -31,6 +31,31 @@ func newTestTable(t testing.TB) *Table {
 	return table
 }
 
+func TestDefaultNotNullNamesAreNotStored(t *testing.T) {
+	table := newTestTable(t)
+	longName := strings.Repeat("c", 60)
+	table.Columns[1].Name, table.Columns[2].Name = longName+"1", longName+"2"
+	for _, test := range []struct {
+		names       [3]string
+		storedCount int
+	}{
+		{[3]string{"Order_id_not_null", "Order_" + longName[:48] + "_not_null", "Order_" + longName[:47] + "_not_null1"}, 0},
+		{[3]string{"Order_id_not_null", "declared", "Order_" + longName[:48] + "_not_null"}, 2},
+		{[3]string{"Order_id_not_null", "", ""}, 1},
+	} {
+		for i, name := range test.names {
+			table.Columns[i].NotNull, table.Columns[i].NotNullName = true, name
+		}
+		table.BuildLayouts()
+		descriptor, err := table.EncodeDescriptor()
+		require.NoError(t, err)
+		require.Equal(t, test.storedCount, strings.Count(string(descriptor), "not_null_name"))
+		decoded, err := DecodeDescriptor(table.ID, table.Version, descriptor)
+		require.NoError(t, err)
+		require.Equal(t, table, decoded)
+	}
+}
+
 func TestDescriptorRoundTrip(t *testing.T) {
 	table := newTestTable(t)
 	descriptor, err := table.EncodeDescriptor()

@@ -99,6 +99,9 @@ func (s *script) addSequence(sequence *Object) {
 	switch {
 	case sequence.IsInTable && table.hasDefaultSerialName(&table.Columns[position]):
 		// CREATE TABLE has made the sequence, under another name if this one is taken. So only what differs is set.
+		if table.Columns[position].SequenceObject.SizeBytes != 0 {
+			options = fmt.Sprintf("AS %s %s", sequence.Sequence.GetType(), options)
+		}
 		if options != (&Sequence{Start: 1, Increment: 1, SizeBytes: 8}).FormatOptions() {
 			s.add(AfterTables, "ALTER SEQUENCE %s %s", name, options)
 		}

@@ -35,7 +35,7 @@ type ColumnSequence struct {
 	Name string `json:"name,omitempty"`
 	// IsSerial makes the column appear to have a default of nextval, and not an identity.
 	IsSerial bool `json:"serial,omitempty"`
-	// SizeBytes is set if ALTER SEQUENCE has given the sequence of an identity column another type than the column's.
+	// SizeBytes is set if ALTER SEQUENCE has given the sequence another type than the column's.
 	SizeBytes int `json:"size,omitempty"`
 	Properties
 }

@@ -27,8 +27,9 @@ type Table struct {
 	ForeignKeys []ForeignKey `json:"foreign_keys,omitempty"`
 	// Statistics is nil until ANALYZE has run.
 	Statistics *Statistics `json:"statistics,omitempty"`
-	// functionVariants is set by BuildLayouts.
+	// functionVariants and constraintNames are set by BuildLayouts.
 	functionVariants FunctionVariants
+	constraintNames  []string
 }
 
 // Identity says whether a column takes its default from a counter.

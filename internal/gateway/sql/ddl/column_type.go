@@ -105,8 +105,10 @@ func (s *statement) applyTypeChange(table, next *catalog.Table, change typeChang
 	}
 	column.SetType(change.column.Type)
 	column.Collation = change.column.Collation
-	// As in PostgreSQL, the sequence of an identity column takes the new type.
-	column.SequenceObject.SizeBytes = 0
+	// As in PostgreSQL, the sequence of an identity column takes the new type, and that of a serial column keeps its declared one.
+	if sequence := &column.SequenceObject; !sequence.IsSerial || sequence.SizeBytes == int(column.Type.Size()) {
+		sequence.SizeBytes = 0
+	}
 	if !change.keepsValues {
 		column.Missing = types.Null
 	}

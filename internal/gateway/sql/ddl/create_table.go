@@ -63,7 +63,7 @@ func (s *statement) createTable(node *pg.CreateStmt) (err error) {
 	if err != nil {
 		return err
 	}
-	constraints = mergeNamedKeys(constraints, s.isSettingOn(catalog.DumpModeSetting))
+	constraints = mergeNamedKeys(constraints)
 	if err := s.addPrimaryKey(table, constraints, node.Options); err != nil {
 		return err
 	}
@@ -78,6 +78,7 @@ func (s *statement) createTable(node *pg.CreateStmt) (err error) {
 			return err
 		}
 	}
+	s.nameNotNulls(nil, table)
 	s.replaceTable(nil, table, false)
 	if err := s.setDeferredDefaults(table); err != nil {
 		return err
@@ -90,8 +91,9 @@ func (s *statement) createTable(node *pg.CreateStmt) (err error) {
 			return err
 		}
 	}
+	// A foreign key may have taken one of the names.
 	s.applyNotNullNames(nil, table.ID)
-	return nil
+	return checkKeysAreConvertible(s.schema.ListReferences(table.GetKey()))
 }
 
 // setDeferredDefaults follows the addition of table to the catalog.
@@ -151,9 +153,9 @@ func checkConstraintClauses(constraint *pg.Constraint) error {
 	return nil
 }
 
-// mergeNamedKeys removes each named UNIQUE constraint that repeats a key, and gives its name to that key if it has none. With
-// keepsNames, two named ones both remain, since dumps of earlier releases declare them so.
-func mergeNamedKeys(constraints []tableConstraint, keepsNames bool) []tableConstraint {
+// mergeNamedKeys replaces each named UNIQUE constraint that repeats an unnamed key by giving that its name. Two named ones
+// both remain, since dumps of earlier releases declare them so.
+func mergeNamedKeys(constraints []tableConstraint) []tableConstraint {
 	for i := 0; i < len(constraints); i++ {
 		named := constraints[i]
 		if named.Contype != pg.ConstrType_CONSTR_UNIQUE || named.Conname == "" || len(named.Options) > 0 {
@@ -161,7 +163,7 @@ func mergeNamedKeys(constraints []tableConstraint, keepsNames bool) []tableConst
 		}
 		repeats := func(kind pg.ConstrType) func(tableConstraint) bool {
 			return func(other tableConstraint) bool {
-				return other.Contype == kind && (other.Conname == "" || !keepsNames) && slices.Equal(other.keyNames, named.keyNames) &&
+				return other.Contype == kind && other.Conname == "" && slices.Equal(other.keyNames, named.keyNames) &&
 					slices.Equal(listNames(other.Including), listNames(named.Including))
 			}
 		}
@@ -171,7 +173,7 @@ func mergeNamedKeys(constraints []tableConstraint, keepsNames bool) []tableConst
 		}
 		if index >= 0 {
 			constraints[index].Constraint = proto.CloneOf(constraints[index].Constraint)
-			constraints[index].Conname = cmp.Or(constraints[index].Conname, named.Conname)
+			constraints[index].Conname = named.Conname
 			constraints = slices.Delete(constraints, i, i+1)
 			i--
 		}

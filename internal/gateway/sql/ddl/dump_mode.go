@@ -31,6 +31,7 @@ func (s *statement) createSerialSequence(sequence *catalog.Object, options []*pg
 	}
 	column.Identity, column.Sequence = catalog.IdentityByDefault, *sequence.Sequence
 	column.SequenceObject = catalog.ColumnSequence{Name: sequence.Name, IsSerial: true}
+	s.setColumnSequenceType(column, sequence.Sequence.SizeBytes)
 	s.replaceTable(table, next, false)
 	return true, nil
 }

@@ -103,10 +103,7 @@ func (s *statement) newForeignKey(child, parent *catalog.Table, constraint table
 	if err != nil {
 		return key, err
 	}
-	if err := checkKeyTypes(child, parent, &key); err != nil {
-		return key, err
-	}
-	return key, s.checkKeyIsConvertible(child, parent, &key)
+	return key, checkKeyTypes(child, parent, &key)
 }
 
 func newDuplicateConstraintError(table *catalog.Table, name string) error {

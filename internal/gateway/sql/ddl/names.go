@@ -14,7 +14,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
-const maxNameBytes = 63
+const maxNameBytes = catalog.MaxNameBytes
 
 // formatEnumName turns the name of a parser constant, such as OBJECT_FOREIGN_TABLE, into SQL words.
 func formatEnumName(name, prefix string) string {
@@ -32,24 +32,13 @@ func listNames(nodes []*pg.Node) []string {
 // chooseName returns PostgreSQL's default name, table_columns_suffix, with a number if that is taken. parts has the table and
 // then the columns. The longer of those two is shortened first.
 func chooseName(parts []string, suffix string, isTaken func(string) bool) string {
-	table, columns := parts[0], strings.Join(parts[1:], "_")
-	return chooseNumberedName(suffix, isTaken, func(maxBytes int) string {
-		if columns == "" {
-			return truncateName(table, maxBytes)
-		}
-		totalBytes := maxBytes - len("_")
-		columnBytes := min(len(columns), max(totalBytes/2, totalBytes-len(table)))
-		return truncateName(table, totalBytes-columnBytes) + "_" + truncateName(columns, columnBytes)
-	})
+	columns := strings.Join(parts[1:], "_")
+	return chooseNumberedName(suffix, isTaken, func(maxBytes int) string { return catalog.FormatNameStem(parts[0], columns, maxBytes) })
 }
 
 // chooseDerivedName is chooseName, but shortens the end. Stored descriptors depend on the names that it derives for their sequences.
 func chooseDerivedName(parts []string, suffix string, isTaken func(string) bool) string {
-	return chooseNumberedName(suffix, isTaken, func(maxBytes int) string { return truncateName(strings.Join(parts, "_"), maxBytes) })
-}
-
-func truncateName(name string, maxBytes int) string {
-	return strings.ToValidUTF8(name[:min(len(name), maxBytes)], "")
+	return chooseNumberedName(suffix, isTaken, func(maxBytes int) string { return catalog.TruncateName(strings.Join(parts, "_"), maxBytes) })
 }
 
 // numberRepeatedNames appends a number to each of an index's column names that an earlier one has.

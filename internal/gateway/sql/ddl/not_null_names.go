@@ -7,8 +7,6 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
-const notNullSuffix = "not_null"
-
 func (s *statement) storesNotNullNames() bool {
 	return s.manager.client.Node.GetClusterVersion() >= version.Integrity
 }
@@ -36,33 +34,12 @@ func (s *statement) nameNotNulls(previous, next *catalog.Table) (hasChanged bool
 			continue
 		}
 		if takenNames == nil {
-			takenNames = s.collectConstraintNames(next)
+			takenNames = s.schema.CollectConstraintNames(next)
 		}
-		column.NotNullName = chooseName([]string{next.Name, column.Name}, notNullSuffix, func(name string) bool { return takenNames[name] || next.HasConstraintName(name) })
+		column.NotNullName = chooseName([]string{next.Name, column.Name}, catalog.NotNullSuffix, func(name string) bool { return takenNames[name] || next.HasConstraintName(name) })
 		takenNames[column.NotNullName] = true
 	}
 	return takenNames != nil
-}
-
-// collectConstraintNames returns the names of the NOT NULL and CHECK constraints in the schema of table.
-func (s *statement) collectConstraintNames(table *catalog.Table) map[string]bool {
-	names := map[string]bool{}
-	for _, other := range s.schema.ListTables() {
-		if other.ID == table.ID {
-			other = table
-		} else if other.Schema != table.Schema {
-			continue
-		}
-		for position := range other.Columns {
-			if column := &other.Columns[position]; !column.Hidden {
-				names[column.NotNullName] = true
-			}
-		}
-		for _, check := range other.Checks {
-			names[check.Name] = true
-		}
-	}
-	return names
 }
 
 // findUnnamedNotNull returns the column whose NOT NULL, from below cluster version 3, would have the generated name, or nil.
@@ -70,7 +47,7 @@ func (s *statement) collectConstraintNames(table *catalog.Table) map[string]bool
 func findUnnamedNotNull(table *catalog.Table, name string) *catalog.Column {
 	position := slices.IndexFunc(table.Columns, func(column catalog.Column) bool {
 		return column.NotNull && !column.Hidden && column.NotNullName == "" &&
-			chooseName([]string{table.Name, column.Name}, notNullSuffix, func(string) bool { return false }) == name
+			chooseName([]string{table.Name, column.Name}, catalog.NotNullSuffix, func(string) bool { return false }) == name
 	})
 	if position < 0 || table.HasConstraintName(name) || table.FindNotNullColumn(name) != nil {
 		return nil

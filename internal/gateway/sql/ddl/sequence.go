@@ -43,12 +43,6 @@ func (s *statement) alterSequence(node *pg.AlterSeqStmt) error {
 	if err != nil {
 		return s.skipIfUndefined(err, node.MissingOk)
 	}
-	if current := entry.(*catalog.Object); s.changesSerialType(current, node.Options) {
-		if err := s.detachSequence(current, pgerrcode.FeatureNotSupported); err != nil {
-			return err
-		}
-		return s.alterSequence(node)
-	}
 	if hasValueOption(node.Options) {
 		if mayHaveChanged, err := s.stopAlteredSequence(entry.(*catalog.Object)); err != nil {
 			return err
@@ -65,35 +59,20 @@ func (s *statement) alterSequence(node *pg.AlterSeqStmt) error {
 	}
 	s.replaceEntry(entry, next)
 	if next.IsInTable && next.Sequence.SizeBytes != entry.(*catalog.Object).Sequence.SizeBytes {
-		s.setIdentitySequenceType(next)
+		table, position := s.schema.FindOwningColumn(next)
+		nextTable := table.Clone()
+		s.setColumnSequenceType(&nextTable.Columns[position], next.Sequence.SizeBytes)
+		s.replaceTable(table, nextTable, true)
 	}
 	return s.applyOwnedBy(next.ID, node.Options)
 }
 
-// setIdentitySequenceType stores the type of changed, which gateways below cluster version 3 take from its column.
-func (s *statement) setIdentitySequenceType(changed *catalog.Object) {
-	if s.manager.client.Node.GetClusterVersion() < version.Integrity {
-		return
+// setColumnSequenceType stores the type of the sequence of column, which gateways below cluster version 3 take from the column.
+func (s *statement) setColumnSequenceType(column *catalog.Column, sizeBytes int) {
+	column.SequenceObject.SizeBytes = 0
+	if sizeBytes != int(column.Type.Size()) && s.manager.client.Node.GetClusterVersion() >= version.Integrity {
+		column.SequenceObject.SizeBytes = sizeBytes
 	}
-	table, position := s.schema.FindOwningColumn(changed)
-	next := table.Clone()
-	column := &next.Columns[position]
-	column.SequenceObject.SizeBytes = changed.Sequence.SizeBytes
-	if column.SequenceObject.SizeBytes == int(column.Type.Size()) {
-		column.SequenceObject.SizeBytes = 0
-	}
-	s.replaceTable(table, next, true)
-}
-
-// changesSerialType reports whether options give the sequence of a serial column another type than the column's, which only a
-// sequence outside its table can have.
-func (s *statement) changesSerialType(current *catalog.Object, options []*pg.Node) bool {
-	changed := *current.Sequence
-	if !current.IsInTable || applySequenceOptions(&changed, options) != nil || changed.SizeBytes == current.Sequence.SizeBytes {
-		return false
-	}
-	table, position := s.schema.FindOwningColumn(current)
-	return table.Columns[position].SequenceObject.IsSerial
 }
 
 func hasValueOption(options []*pg.Node) bool {

@@ -28,7 +28,7 @@ ALTER TABLE old_letters DROP CONSTRAINT letters_b_not_null, DROP CONSTRAINT IF E
 SELECT attname, attnotnull FROM pg_attribute WHERE attrelid = 'old_letters'::regclass AND attnum > 0 ORDER BY 1
 ALTER TABLE old_letters DROP CONSTRAINT letters_c_not_null1
 DROP TABLE letters, old_letters
--- Repeated keys are merged, and keep the first name.
-CREATE TABLE logins (id int, email text, CONSTRAINT login_a UNIQUE (email), CONSTRAINT login_b UNIQUE (email), CONSTRAINT login_c UNIQUE (id), CONSTRAINT login_d PRIMARY KEY (id))
+-- A named key gives its name to the unnamed one that it repeats.
+CREATE TABLE logins (id int, email text, UNIQUE (email), CONSTRAINT login_b UNIQUE (email), CONSTRAINT login_c UNIQUE (id), PRIMARY KEY (id))
 SELECT conname, contype FROM pg_constraint WHERE conrelid = 'logins'::regclass AND contype <> 'n' ORDER BY 1
 DROP TABLE logins

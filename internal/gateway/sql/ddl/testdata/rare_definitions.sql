@@ -11,9 +11,7 @@ SELECT note, id > 3000000000 FROM vouchers ORDER BY id
 BEGIN; CREATE TABLE stamps (id serial); ALTER SEQUENCE stamps_id_seq AS smallint; COMMIT
 SELECT setval('stamps_id_seq', 40000)
 -- A child needs an implicit cast to the type of its parent.
-ALTER TABLE stamps ADD amount numeric
-ALTER TABLE stamps ADD FOREIGN KEY (amount) REFERENCES vouchers
-ALTER TABLE stamps ADD weight real REFERENCES vouchers
+CREATE TABLE amounts (amount numeric REFERENCES vouchers)
 DROP TABLE vouchers, stamps
 SELECT to_regclass('vouchers_id_seq')
 -- Collations conflict only within one field of a row, and not with the order of an aggregate.
