@@ -9,5 +9,6 @@
   A cascade through 20,000 rows to a nearly empty third table reached a timeout of 30 s in both. With 10,000 rows, d01c3c0 took 6.2 s for it, and this fix over 12 s.
 - **Compared:** Of 450 random statements, none changed its outcome. Five succeed where PostgreSQL refuses, as on d01c3c0, since a later action removes the child that a check would find.
   They leave no orphan, and store the rows that PostgreSQL stores if its checks are deferred.
-- **Cost:** [A large nested cascade can fail in its order](bug-large-nested-cascade-fails-in-order.md), as on d01c3c0.
+- **Cost:** [A large nested cascade can fail in its order](bug-large-nested-cascade-fails-in-order.md), as on d01c3c0. Where every second row depends on the order, the undone ranges add
+  time: one run of a script with 2,000 such parents took 15 s instead of 9 s.
 - **Rejected:** Dropping the keys without a child does not help if all have one, and an earlier action can give a key a child.
