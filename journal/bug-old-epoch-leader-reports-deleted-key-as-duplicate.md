@@ -9,6 +9,6 @@ Through that gateway, an INSERT of a key that another had deleted gave 23505, 10
 duplicates, conflicts, blockers, skipped locks and accepted prepares. Redirections and answers to leader probes carry the replica's term, so the old replicas cannot
 draw the hint back. The view can be older than the statement, so a duplicate is reported only after a refresh of the view, and gives 40001 if its epoch was replaced.
 
-**Tests.** `TestLeaderOfAReplacedEpochIsNotBelieved` and `TestAnswersToProbesHaveTheTerm`. No test covers the refresh by itself.
+**Tests.** `TestLeaderOfAReplacedEpochIsNotBelieved` and `TestAnswersToProbesHaveTheTerm`. `TestDuplicateIsReportedOnlyFromTheCurrentEpoch` covers the refresh.
 
 **Cost.** One round trip to meta before a duplicate is reported for a transaction's first flush. Later flushes already had two.

@@ -34,3 +34,8 @@ func (t *Transaction) BuildNextPrepare(test *testing.T) *storepb.PrepareRequest 
 		Transaction: t.identity, Sequence: t.sequence + 1, ReadTimestamp: t.statement.readTimestamp,
 	}
 }
+
+// ConfirmDuplicate checks an outcome of the first flush, as if it had arrived before the view that replaces its epoch.
+func (t *Transaction) ConfirmDuplicate(groupID uint32, outcome *storepb.Outcome) error {
+	return (&flush{transaction: t, sequence: 1}).confirmDuplicate(&writeRequest{groupID: groupID, outcome: outcome})
+}

@@ -107,6 +107,7 @@ SELECT count(*) FROM generate_series(1, 100) WHERE nextval('rw_numbers') % 4 IN 
 SELECT count(DISTINCT number), currval('rw_numbers') > 0 FROM (SELECT unnest(ARRAY[nextval('rw_numbers')]) AS number FROM rw_products) numbers;
 SELECT count(*) FROM (SELECT generate_series(1, 3) FROM rw_products WHERE nextval('rw_numbers') % 2 = 0) series;
 WITH numbered AS (SELECT p.id, (SELECT nextval('rw_numbers') WHERE p.id > 0) AS number FROM rw_products p) SELECT count(DISTINCT number) FROM numbered JOIN rw_deliveries d ON d.shipment_id = numbered.id WHERE d.id < 3000;
+WITH numbered AS (SELECT p.id, (SELECT nextval('rw_numbers') WHERE p.id > 0) AS number FROM rw_products p) SELECT count(DISTINCT number) FROM numbered JOIN rw_orders o ON o.product_id = numbered.id WHERE o.id < 1000;
 SELECT count(DISTINCT number) FROM (SELECT (SELECT nextval('rw_numbers') WHERE p.id > 0) AS number FROM rw_products p JOIN rw_orders o ON o.product_id = p.id WHERE p.id < 3) numbers;
 SELECT count(*) FROM (SELECT (SELECT nextval('rw_numbers') WHERE p.id > 0) FROM rw_products p) unread;
 SELECT count(*) FROM rw_products p LEFT JOIN LATERAL (SELECT nextval('rw_numbers') WHERE p.id > 100) unread ON true;
