@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
@@ -215,11 +216,38 @@ func (c *Client) waitUntilUnreadable(ctx context.Context, timestamp uint64, prog
 	}
 	moveIDs, err := c.listMoves(ctx)
 	if err == nil {
-		err = c.waitForMoves(ctx, moveIDs, func(func(uint64) bool) {})
+		err = c.waitForMovesWhileStoresRun(ctx, moveIDs)
 	}
 	if err != nil {
 		return nil, err
 	}
 	progress.report(stage, 1, 1)
 	return c.getView(ctx)
+}
+
+// waitForMovesWhileStoresRun fails once a store has been silent for silentStoreTimeout. A move may wait for it without
+// end, and the erasure would fail afterwards.
+func (c *Client) waitForMovesWhileStoresRun(ctx context.Context, moveIDs []uint64) error {
+	const silentStoreTimeout = 10 * time.Second
+	wasSilent := map[uint32]bool{}
+	for {
+		roundCtx, cancel := context.WithTimeout(ctx, silentStoreTimeout)
+		err := c.waitForMoves(roundCtx, moveIDs, func(func(uint64) bool) {})
+		hasTimedOut := roundCtx.Err() != nil && ctx.Err() == nil
+		cancel()
+		if err == nil || !hasTimedOut {
+			return err
+		}
+		status, err := c.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		for _, store := range status.Stores {
+			isSilent := store.State == "silent"
+			if isSilent && wasSilent[store.ID] {
+				return fmt.Errorf("store %d may still hold deleted rows, since it is down", store.ID)
+			}
+			wasSilent[store.ID] = isSilent
+		}
+	}
 }

@@ -158,12 +158,17 @@ func TestExpiredSnapshotDoesNotReadAnErasedColumn(t *testing.T) {
 }
 
 func TestEraseFailsWhileAGroupHasNoQuorum(t *testing.T) {
-	f := newFixtureWith(t, cluster.Options{MetaCount: 1, StoreCount: 3, Flags: map[cluster.Role][]string{cluster.RoleMeta: {"--gc-delay=100ms"}}})
-	f.execute("ALTER TABLE items DROP COLUMN note")
-	f.cluster.Stores[0].Kill()
-	f.cluster.Stores[1].Kill()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	require.ErrorContains(t, f.Erase(ctx, nil), "may still hold deleted rows")
-	require.NoError(t, ctx.Err())
+	t.Parallel()
+	for _, statement := range []string{"ALTER TABLE items DROP COLUMN note", "DROP TABLE items"} {
+		t.Run(statement, func(t *testing.T) {
+			f := newFixtureWith(t, cluster.Options{MetaCount: 1, StoreCount: 3, Flags: map[cluster.Role][]string{cluster.RoleMeta: {"--gc-delay=2s"}}})
+			f.execute(statement)
+			f.cluster.Stores[0].Kill()
+			f.cluster.Stores[1].Kill()
+			ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+			defer cancel()
+			require.ErrorContains(t, f.Erase(ctx, nil), "may still hold deleted rows")
+			require.NoError(t, ctx.Err())
+		})
+	}
 }
