@@ -45,3 +45,23 @@ func TestRestoredSequencesContinue(t *testing.T) {
 	client.Expect("INSERT INTO "+longName+" DEFAULT VALUES RETURNING *", "1|1\nINSERT 0 1")
 	client.Expect("INSERT INTO narrowed DEFAULT VALUES", "ERROR 2200H")
 }
+
+func TestShortenedNamesAndNarrowedBoundsOfSequencesAreRestored(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	// The names of both sequences of counters are shortened to the same 63 bytes.
+	prefix := strings.Repeat("c", 62)
+	client.MustRun("CREATE TABLE counters (" + prefix + "a serial, " + prefix + "b serial); INSERT INTO counters DEFAULT VALUES")
+	client.Expect("SELECT count(DISTINCT relname) FROM pg_class WHERE relkind = 'S'", "2")
+	client.MustRun("CREATE TABLE narrowed (id bigserial); ALTER SEQUENCE narrowed_id_seq MINVALUE -9000000000 MAXVALUE 9000000000")
+	client.MustRun("ALTER TABLE narrowed ALTER id TYPE int")
+	var dump strings.Builder
+	_, err := Write(t.Context(), dsn, &dump)
+	require.NoError(t, err)
+	client.MustRun("DROP TABLE counters, narrowed")
+	_, err = Restore(t.Context(), dsn, strings.NewReader(dump.String()), 1)
+	require.NoError(t, err)
+	client.Expect("INSERT INTO counters DEFAULT VALUES RETURNING *", "2|2\nINSERT 0 1")
+	client.Expect("INSERT INTO narrowed DEFAULT VALUES RETURNING *", "1\nINSERT 0 1")
+}
