@@ -16,4 +16,5 @@
 - **Return.** [The adaptive window](bug-bulk-writes-are-bound-by-commit-latency.md) brought the bug back, as a developer of the store (a model) found: it widened to 32,768 keys while commands were cheap, and was full when
   applying slowed. It now exceeds 6,000 keys only while a command takes at most twice as long as the fastest (`TestBulkWindowStaysNarrowWhileCommandsWaitForEachOther`). In alternating runs at loads of 38 to 84, the slowest
   insert took over 1, over 1 and 0.79 s before, and 0.18, 0.54 and 0.19 s after. With 30 ms between stores, one run of large inserts took 0.8 s both before and after.
+  It costs speed where the latency varies: with 10 to 40 ms between stores, a tester's 600,000 rows took 3.5 to 3.6 s against 2.2 to 2.6 s, in three alternating runs on that machine.
 - **Not bounded:** prepares below 64 KiB and 2,048 keys are logged at once, however many there are.

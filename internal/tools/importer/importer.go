@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"sync"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
@@ -205,7 +207,8 @@ func (i *importer) runStep(ctx context.Context) (err error) {
 	} else {
 		err = i.serveSharedInput(ctx)
 	}
-	if sqlclient.GetSQLState(err) == pgerrcode.ObjectNotInPrerequisiteState {
+	// The error of a row's default can have the same code, but names its line.
+	if cause, isSQLError := errors.AsType[*pgconn.PgError](err); isSQLError && cause.Code == pgerrcode.ObjectNotInPrerequisiteState && cause.Where == "" {
 		return nil // The job has left its state, and its next status says how.
 	}
 	return err

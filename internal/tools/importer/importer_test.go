@@ -121,7 +121,7 @@ func TestImport(t *testing.T) {
 		"shards": testShards, "resume": testResumeAndCancel, "concurrent_change": testConcurrentChange,
 		"foreign_keys": testForeignKeys, "removed_parent": testRemovedParent, "empty_files": testEmptyFiles, "schemas": testSchemas,
 		"standalone_sequences": testStandaloneSequences, "concurrent_grant": testConcurrentGrantAndComment, "only_nulls": testOnlyNulls,
-		"byte_order_marks": testByteOrderMarks,
+		"byte_order_marks": testByteOrderMarks, "current_values": testDefaultWithCurrentValue, "unused_sequence": testDefaultOfUnusedSequence,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c) })
 	}
@@ -326,6 +326,31 @@ func testEmptyFiles(t *testing.T, c *cluster.Cluster) {
 	_, err = Run(t.Context(), f.options, input)
 	require.NoError(t, err)
 	f.expectRows(10)
+}
+
+func testDefaultWithCurrentValue(t *testing.T, c *cluster.Cluster) {
+	f := newFixture(t, c, "CREATE TABLE @ (id serial PRIMARY KEY, number bigint DEFAULT currval('@_id_seq'), amount int)")
+	f.MustRun(f.expand("SELECT nextval('@_id_seq')"))
+	_, err := f.CopyFrom(t.Context(), strings.NewReader("1\n2\n"), f.expand("COPY @ (amount) FROM stdin"))
+	require.NoError(t, err)
+	f.expect("SELECT count(*) FROM @ WHERE number = id", "2")
+	f.MustRun(f.expand("TRUNCATE @"))
+	f.options.Columns = []string{"amount"}
+	require.NoError(t, f.importContents("1\n2\n3\n"))
+	f.expect("SELECT count(*) FROM @ WHERE number = id", "3")
+}
+
+func testDefaultOfUnusedSequence(t *testing.T, c *cluster.Cluster) {
+	f := newFixture(t, c, "CREATE SEQUENCE @_batches; CREATE TABLE @ (id int, batch bigint DEFAULT currval('@_batches'))")
+	f.options.Columns = []string{"id"}
+	input, err := f.scanContents("1\n")
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err = Run(ctx, f.options, input)
+	require.ErrorContains(t, err, "currval")
+	_, err = Cancel(t.Context(), f.options)
+	require.NoError(t, err)
 }
 
 func testOnlyNulls(t *testing.T, c *cluster.Cluster) {

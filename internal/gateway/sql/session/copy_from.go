@@ -30,13 +30,13 @@ type copyTarget struct {
 	// positions has the table position of each input column.
 	positions []int
 	columns   []copyformat.Column
-	// defaults and identityPositions cover the columns that the input lacks.
-	defaults          []columnDefault
-	identityPositions []int
+	// defaults covers the columns that the input lacks, in table order, since one may read currval of an earlier one.
+	defaults []columnDefault
 }
 
 type columnDefault struct {
-	position   int
+	position int
+	// expression is nil for an identity column.
 	expression expr.Expr
 }
 
@@ -67,7 +67,7 @@ func newCopyTarget(table *catalog.Table, columnNames []*pg.Node) (*copyTarget, e
 		switch column := &table.Columns[position]; {
 		case slices.Contains(target.positions, position):
 		case column.Identity != catalog.IdentityNone:
-			target.identityPositions = append(target.identityPositions, position)
+			target.defaults = append(target.defaults, columnDefault{position: position})
 		case column.Default != "":
 			expression, err := planner.BindStoredDefault(column)
 			if err != nil {
@@ -85,17 +85,16 @@ func (t *copyTarget) buildRow(ctx *expr.Context, sequences planner.SequenceSourc
 		row[position] = values[i]
 	}
 	for _, column := range t.defaults {
-		row[column.position], err = column.expression.Eval(ctx, nil)
+		if column.expression != nil {
+			row[column.position], err = column.expression.Eval(ctx, nil)
+		} else {
+			var value int64
+			value, err = sequences.GetNextValue(t.table.Table, column.position)
+			row[column.position] = types.NewInt(value)
+		}
 		if err != nil {
 			return err
 		}
-	}
-	for _, position := range t.identityPositions {
-		value, err := sequences.GetNextValue(t.table.Table, position)
-		if err != nil {
-			return err
-		}
-		row[position] = types.NewInt(value)
 	}
 	return t.table.CheckRow(ctx, row)
 }

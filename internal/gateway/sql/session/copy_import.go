@@ -103,7 +103,7 @@ func (p *portal) runImportCopy(node *pg.CopyStmt) error {
 
 // generatesValues reports whether a column that the input lacks has no constant value.
 func (t *copyTarget) generatesValues() bool {
-	return len(t.identityPositions) > 0 || slices.ContainsFunc(t.defaults, func(column columnDefault) bool {
+	return slices.ContainsFunc(t.defaults, func(column columnDefault) bool {
 		_, isConstant := column.expression.(*expr.Constant)
 		return !isConstant
 	})
