@@ -51,10 +51,13 @@ func (r *StatusReply) ListResolutions(records []*storepb.Transaction) (resolutio
 // GetTypeName returns pg_locks.locktype.
 func (s *LockStatus) GetTypeName() string {
 	if s.AdvisoryLock.GetPartCount() == TableLockPartCount {
-		return "relation"
+		return TableLockTypeName
 	}
 	if s.AdvisoryLock != nil {
 		return "advisory"
 	}
 	return "transactionid"
 }
+
+// TableLockTypeName is what GetTypeName gives for the lock of a table or a sequence.
+const TableLockTypeName = "relation"

@@ -89,6 +89,8 @@ const (
 	Outcome_OUTCOME_INVALID Outcome = 7
 	// The session may no longer hold the advisory locks under which it wrote.
 	Outcome_OUTCOME_ADVISORY_LOCKS_LOST Outcome = 12
+	// A used sequence was set from rows that lack those of the transaction.
+	Outcome_OUTCOME_SEQUENCE_RESET Outcome = 13
 )
 
 // Enum value maps for Outcome.
@@ -103,6 +105,7 @@ var (
 		6:  "OUTCOME_NAME_TAKEN",
 		7:  "OUTCOME_INVALID",
 		12: "OUTCOME_ADVISORY_LOCKS_LOST",
+		13: "OUTCOME_SEQUENCE_RESET",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_UNSPECIFIED":         0,
@@ -114,6 +117,7 @@ var (
 		"OUTCOME_NAME_TAKEN":          6,
 		"OUTCOME_INVALID":             7,
 		"OUTCOME_ADVISORY_LOCKS_LOST": 12,
+		"OUTCOME_SEQUENCE_RESET":      13,
 	}
 )
 
@@ -1035,8 +1039,12 @@ type Commit struct {
 	CatalogChange       *CatalogChange `protobuf:"bytes,6,opt,name=catalog_change,json=catalogChange,proto3" json:"catalog_change,omitempty"`
 	// advisory_version is present if the session holds advisory locks.
 	AdvisoryVersion *AdvisoryVersion `protobuf:"bytes,12,opt,name=advisory_version,json=advisoryVersion,proto3" json:"advisory_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// used_sequences has the fence entry of each sequence that gave values to the transaction, with its version at the first value, or 0
+	// if it did not exist. An oldest_writable_version above that refuses the commit, which otherwise counts as a write of the entry.
+	// From cluster version 3 on.
+	UsedSequences []*TableVersion `protobuf:"bytes,13,rep,name=used_sequences,json=usedSequences,proto3" json:"used_sequences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -1114,6 +1122,13 @@ func (x *Commit) GetCatalogChange() *CatalogChange {
 func (x *Commit) GetAdvisoryVersion() *AdvisoryVersion {
 	if x != nil {
 		return x.AdvisoryVersion
+	}
+	return nil
+}
+
+func (x *Commit) GetUsedSequences() []*TableVersion {
+	if x != nil {
+		return x.UsedSequences
 	}
 	return nil
 }
@@ -1312,7 +1327,7 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"C\n" +
 	"\fTableVersion\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x96\x03\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xd7\x03\n" +
 	"\x06Commit\x12<\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x1a.ordex.meta.TransactionRefR\vtransaction\x120\n" +
 	"\x06tables\x18\x02 \x03(\v2\x18.ordex.meta.TableVersionR\x06tables\x122\n" +
@@ -1320,7 +1335,8 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\x11written_index_ids\x18\x04 \x03(\rR\x0fwrittenIndexIds\x122\n" +
 	"\x15written_prefix_hashes\x18\x05 \x03(\x06R\x13writtenPrefixHashes\x12@\n" +
 	"\x0ecatalog_change\x18\x06 \x01(\v2\x19.ordex.meta.CatalogChangeR\rcatalogChange\x12F\n" +
-	"\x10advisory_version\x18\f \x01(\v2\x1b.ordex.meta.AdvisoryVersionR\x0fadvisoryVersion\"s\n" +
+	"\x10advisory_version\x18\f \x01(\v2\x1b.ordex.meta.AdvisoryVersionR\x0fadvisoryVersion\x12?\n" +
+	"\x0eused_sequences\x18\r \x03(\v2\x18.ordex.meta.TableVersionR\rusedSequences\"s\n" +
 	"\fCommitResult\x12-\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x13.ordex.meta.OutcomeR\aoutcome\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x16\n" +
@@ -1332,7 +1348,7 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"Membership\x12\x15\n" +
 	"\x11MEMBERSHIP_ACTIVE\x10\x00\x12\x1e\n" +
 	"\x1aMEMBERSHIP_DECOMMISSIONING\x10\x01\x12\x16\n" +
-	"\x12MEMBERSHIP_REMOVED\x10\x02*\xe7\x01\n" +
+	"\x12MEMBERSHIP_REMOVED\x10\x02*\x83\x02\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
@@ -1342,7 +1358,8 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\x15OUTCOME_EPOCH_CHANGED\x10\x05\x12\x16\n" +
 	"\x12OUTCOME_NAME_TAKEN\x10\x06\x12\x13\n" +
 	"\x0fOUTCOME_INVALID\x10\a\x12\x1f\n" +
-	"\x1bOUTCOME_ADVISORY_LOCKS_LOST\x10\f*d\n" +
+	"\x1bOUTCOME_ADVISORY_LOCKS_LOST\x10\f\x12\x1a\n" +
+	"\x16OUTCOME_SEQUENCE_RESET\x10\r*d\n" +
 	"\bDecision\x12\x14\n" +
 	"\x10DECISION_PENDING\x10\x00\x12\x16\n" +
 	"\x12DECISION_COMMITTED\x10\x01\x12\x14\n" +
@@ -1400,13 +1417,14 @@ var file_internal_api_metapb_records_proto_depIdxs = []int32{
 	3,  // 11: ordex.meta.Commit.positions:type_name -> ordex.meta.Position
 	9,  // 12: ordex.meta.Commit.catalog_change:type_name -> ordex.meta.CatalogChange
 	19, // 13: ordex.meta.Commit.advisory_version:type_name -> ordex.meta.AdvisoryVersion
-	1,  // 14: ordex.meta.CommitResult.outcome:type_name -> ordex.meta.Outcome
-	2,  // 15: ordex.meta.TransactionStatus.decision:type_name -> ordex.meta.Decision
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	13, // 14: ordex.meta.Commit.used_sequences:type_name -> ordex.meta.TableVersion
+	1,  // 15: ordex.meta.CommitResult.outcome:type_name -> ordex.meta.Outcome
+	2,  // 16: ordex.meta.TransactionStatus.decision:type_name -> ordex.meta.Decision
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_records_proto_init() }

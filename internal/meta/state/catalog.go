@@ -195,7 +195,10 @@ func (s *state) applyCatalogChange(change *catalogChange) {
 		s.droppedIndexes[indexID] = s.view.Timestamp
 	}
 	for _, tableID := range change.droppedTableIDs {
-		delete(s.lastWrites, tableID)
+		// The last use of a sequence does not depend on its fence entry, and ends with collectGarbage.
+		if !metapb.IsFenceEntryID(tableID) {
+			delete(s.lastWrites, tableID)
+		}
 	}
 	s.applyCounterChanges(change)
 	s.applyUpdate(&metapb.Update{

@@ -33,6 +33,9 @@ func (s *state) collectGarbage(request *metapb.CollectGarbageCommand) (*metapb.R
 	next := s.forgetTransactions(request.Start, cmp.Or(int(request.MaxRecordCount), math.MaxInt))
 	s.deleteDroppedIndexes()
 	s.deleteRetiredCounters()
+	maps.DeleteFunc(s.lastWrites, func(id uint32, timestamp uint64) bool {
+		return metapb.IsFenceEntryID(id) && timestamp <= s.view.GCWatermark
+	})
 
 	update := &metapb.Update{}
 	for _, resolution := range request.Resolutions {

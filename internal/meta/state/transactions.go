@@ -61,6 +61,9 @@ func (s *state) decideCommit(commit *metapb.Commit) (decided decision, detail st
 	for _, used := range commit.Tables {
 		s.lastWrites[used.TableId] = decided.timestamp
 	}
+	for _, used := range commit.UsedSequences {
+		s.lastWrites[used.TableId] = decided.timestamp
+	}
 	s.transactions.add(transactionRecord{decision: decided, id: id, groupIDs: groupIDs})
 	s.log.AddCommit(decided.timestamp, commit)
 	if change != nil {
@@ -81,6 +84,11 @@ func (s *state) checkCommit(commit *metapb.Commit) *refusal {
 		table := s.view.Catalog.GetTable(used.TableId)
 		if table == nil || used.Version > table.Version || used.Version < cmp.Or(table.OldestWritableVersion, table.Version) || isFencedOut(table, commit.Transaction) {
 			return &refusal{metapb.Outcome_OUTCOME_TABLE_CHANGED, table.GetName()}
+		}
+	}
+	for _, used := range commit.UsedSequences {
+		if s.view.Catalog.GetTable(used.TableId).IsUseOutdated(used.Version) {
+			return &refusal{outcome: metapb.Outcome_OUTCOME_SEQUENCE_RESET}
 		}
 	}
 	for _, position := range commit.Positions {

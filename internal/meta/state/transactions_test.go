@@ -213,3 +213,30 @@ func TestCommitRequiresThatARetiredCounterIsUnchanged(t *testing.T) {
 	require.Equal(t, committed, retire(11))
 	require.Equal(t, uint64(metapb.RetiredCounterValue+11), reserve(0))
 }
+
+func TestResetOfSequenceIsOrderedWithItsUsers(t *testing.T) {
+	d := newDriver(t)
+	const entryID = 7 | metapb.FenceEntryFlag
+	use := func(entryVersion uint64) metapb.Outcome {
+		return d.Commit(&metapb.Commit{UsedSequences: []*metapb.TableVersion{{TableId: entryID, Version: entryVersion}}}).Outcome
+	}
+	changeEntry := func(transaction *metapb.TransactionRef, expectedVersion uint64, entry *metapb.Table) metapb.Outcome {
+		change := &metapb.TableChange{TableId: entryID, ExpectedVersion: expectedVersion, Table: entry, RequiresNoWrites: true}
+		return d.Commit(&metapb.Commit{Transaction: transaction, CatalogChange: &metapb.CatalogChange{Tables: []*metapb.TableChange{change}}}).Outcome
+	}
+	reset, earlier := &metapb.Table{Id: entryID, Version: 5, OldestWritableVersion: 5}, d.Begin()
+	require.Equal(t, committed, use(0))
+	// The use outlasts an entry that only announced a lock.
+	require.Equal(t, committed, changeEntry(d.Begin(), 0, &metapb.Table{Id: entryID, Version: 1}))
+	require.Equal(t, committed, changeEntry(d.Begin(), 1, nil))
+	require.Equal(t, metapb.Outcome_OUTCOME_TABLE_CHANGED, changeEntry(earlier, 0, reset))
+	require.Equal(t, committed, changeEntry(d.Begin(), 0, reset))
+	require.Equal(t, metapb.Outcome_OUTCOME_SEQUENCE_RESET, use(4))
+	require.Equal(t, committed, use(5))
+
+	d.Commit(&metapb.Commit{})
+	d.CollectGarbage()
+	lastWrite, err := d.GetLastWrite(&metapb.LastWriteRequest{TableIds: []uint32{entryID}})
+	require.NoError(t, err)
+	require.Zero(t, lastWrite.Timestamp)
+}

@@ -33,7 +33,7 @@ func (t *Transaction) Commit(ctx context.Context) error {
 	}
 	commit := &metapb.Commit{Transaction: metapb.NewTransactionRef(t.identity), Tables: t.tables, Positions: positions, CatalogChange: t.catalogChange}
 	commit.WrittenIndexIds, commit.WrittenPrefixHashes = t.footprint.summarize()
-	commit.AdvisoryVersion = route.GetAdvisoryVersion(ctx)
+	commit.UsedSequences, commit.AdvisoryVersion = t.usedSequences, route.GetAdvisoryVersion(ctx)
 	locks := t.advisoryLocks.Load()
 	if locks != nil && len(locks.uses) > 0 {
 		commit.AdvisoryVersion = locks.owner.getVersion()
@@ -83,6 +83,8 @@ func convertRefusal(result *metapb.CommitResult) error {
 		return route.ErrSnapshotTooOld
 	case metapb.Outcome_OUTCOME_TABLE_CHANGED:
 		return errTableChanged
+	case metapb.Outcome_OUTCOME_SEQUENCE_RESET:
+		return errSequenceReset
 	case metapb.Outcome_OUTCOME_EPOCH_CHANGED:
 		return errEpochChanged
 	case metapb.Outcome_OUTCOME_ADVISORY_LOCKS_LOST:

@@ -31,6 +31,7 @@ var (
 	errEpochChanged  = newRetryError("A replication group that held its writes was re-formed.")
 	errTableChanged  = newRetryError("A table that it used was altered or dropped.")
 	errTableWritten  = newRetryError("Another transaction wrote to a table from whose rows it has derived an index or a constraint.")
+	errSequenceReset = newRetryError("A sequence that gave it values was altered and set from the rows of a table.")
 	errRangeFrozen   = newRetryError("A range that it writes stayed frozen for a move.")
 	errCommitUnknown = sqlerror.New(pgerrcode.StatementCompletionUnknown, "the outcome of the commit is unknown").
 				WithHint("Read the data to learn whether the transaction committed.")

@@ -40,6 +40,7 @@ type Transaction struct {
 
 	buffers       bufferSet
 	tables        []*metapb.TableVersion
+	usedSequences []*metapb.TableVersion
 	catalogChange *metapb.CatalogChange
 	footprint     footprint
 	groups        groupSet
@@ -127,6 +128,9 @@ func (t *Transaction) UseTable(id uint32, version uint64) {
 		t.tables = append(t.tables, &metapb.TableVersion{TableId: id, Version: version})
 	}
 }
+
+// SetUsedSequences sets metapb.Commit.UsedSequences.
+func (t *Transaction) SetUsedSequences(entries []*metapb.TableVersion) { t.usedSequences = entries }
 
 // ForgetStatementTables undoes the UseTable calls of the current statement, which has neither written nor locked a key.
 func (t *Transaction) ForgetStatementTables() { t.tables = t.tables[:t.statement.start.tableCount] }

@@ -92,10 +92,7 @@ func (s *statement) buildCheck(table *catalog.Table, build checkBuild) error {
 	err := s.editUnlockedTable(table, tableEdit{isFirstStep: true, apply: func(_ *catalog.Catalog, current *catalog.Table) error {
 		pending = catalog.Check{}
 		// The removal of an earlier attempt's constraint may have been waiting for the table's lock too.
-		current.Checks = slices.DeleteFunc(current.Checks, func(check catalog.Check) bool {
-			isAbandoned, _ := s.manager.isCheckAbandoned(s.ctx, s.host.GetReader().Snapshot(), check)
-			return isAbandoned
-		})
+		current.Checks = s.listLiveChecks(s.ctx, current)
 		check, err := build.add(current)
 		if err == nil {
 			check.IsNotValid, check.BuilderSnapshot = true, s.host.GetReader().Snapshot().Timestamp
@@ -169,7 +166,7 @@ func (m *Manager) removeAbandonedChecks(ctx context.Context) error {
 				continue
 			}
 			for _, check := range table.Checks {
-				isAbandoned, statusError := m.isCheckAbandoned(ctx, reader.Snapshot(), check)
+				isAbandoned, statusError := m.IsCheckAbandoned(ctx, reader.Snapshot(), check)
 				if err = errors.Join(err, statusError); isAbandoned {
 					err = errors.Join(err, m.editTable(ctx, table, newPendingCheckEdit(check, removeCheck)))
 				}
@@ -179,11 +176,32 @@ func (m *Manager) removeAbandonedChecks(ctx context.Context) error {
 	})
 }
 
+// listLiveChecks returns the constraints of table without those that are known to be abandoned.
+func (t *Transaction) listLiveChecks(ctx context.Context, table *catalog.Table) []catalog.Check {
+	return slices.DeleteFunc(slices.Clone(table.Checks), func(check catalog.Check) bool {
+		isAbandoned, _ := t.manager.IsCheckAbandoned(ctx, t.host.GetReader().Snapshot(), check)
+		return isAbandoned
+	})
+}
+
+// dropAbandonedChecks applies listLiveChecks to a locked table, which may be nil. No other transaction can remove them.
+func (t *Transaction) dropAbandonedChecks(ctx context.Context, table *catalog.Table) {
+	if table == nil {
+		return
+	}
+	if checks := t.listLiveChecks(ctx, table); len(checks) < len(table.Checks) {
+		next := table.Clone()
+		next.Checks = checks
+		t.replaceTable(table, next, true)
+	}
+}
+
 func getBuilder(check catalog.Check) *metapb.TransactionRef {
 	return &metapb.TransactionRef{Id: check.Builder.TransactionID, GatewayId: check.Builder.GatewayID, Snapshot: check.BuilderSnapshot}
 }
 
-func (m *Manager) isCheckAbandoned(ctx context.Context, snapshot *kv.Snapshot, check catalog.Check) (bool, error) {
+// IsCheckAbandoned reports whether check is pending, and its statement has ended or its gateway is dead.
+func (m *Manager) IsCheckAbandoned(ctx context.Context, snapshot *kv.Snapshot, check catalog.Check) (bool, error) {
 	if !check.IsPending() || check.Builder.TransactionID == 0 {
 		return check.IsPending() && check.BuilderSnapshot < snapshot.GCWatermark, nil
 	}

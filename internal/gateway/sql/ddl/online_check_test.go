@@ -86,3 +86,41 @@ func TestFailedOnlineChangeKeepsLockOfMigration(t *testing.T) {
 		migrator.WaitUntil(countChecks, "0")
 	}
 }
+
+func TestFailedCheckRefusesNoRowOfMigration(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	migrator, builder := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
+	migrator.MustRun("CREATE TABLE items (amount int); INSERT INTO items VALUES (0)")
+	pauseStores(t, c)
+	var building sync.WaitGroup
+	building.Go(func() { builder.Expect("ALTER TABLE items ADD CHECK (amount > 0)", "ERROR 23514") })
+	migrator.WaitUntil("SELECT relchecks FROM pg_class WHERE relname = 'items'", "1")
+	migrator.MustRun("BEGIN; ALTER TABLE items ADD note text; SAVEPOINT a")
+	for _, store := range c.Stores {
+		store.Resume()
+	}
+	building.Wait()
+	const insert = "INSERT INTO items VALUES (0)"
+	migrator.Expect(insert, "ERROR 40001")
+	migrator.MustRun("ROLLBACK TO a; ALTER TABLE items ADD size int; " + insert + "; COMMIT")
+	builder.Expect(insert, "INSERT 0 1")
+}
+
+func TestFailedUniqueIndexReportsNoDuplicateToMigration(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	migrator, builder := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
+	migrator.MustRun("CREATE TABLE items (amount int); INSERT INTO items VALUES (0)")
+	builder.MustRun("SET lock_timeout = 200")
+	pauseStores(t, c)
+	var building sync.WaitGroup
+	building.Go(func() { builder.Expect("CREATE UNIQUE INDEX ON items (amount)", "ERROR 55P03") })
+	migrator.WaitUntil("SELECT building_index_count FROM ordex_tables WHERE name = 'items'", "1")
+	migrator.MustRun("BEGIN; ALTER TABLE items ADD note text")
+	for _, store := range c.Stores {
+		store.Resume()
+	}
+	building.Wait()
+	migrator.Expect("INSERT INTO items VALUES (1), (1)", "ERROR 40001")
+}

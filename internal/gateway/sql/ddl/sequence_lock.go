@@ -24,8 +24,12 @@ type sequenceLock struct {
 	id uint32
 	// fenceTime follows the commit of the fence that stops all other transactions.
 	fenceTime time.Time
-	// A snapshot from usersEndTimestamp on has the writes of all transactions that took values before the lock. It is 0 while some may be open.
+	// entryVersion is that of the fence entry.
+	entryVersion uint64
+	// usersEndTimestamp follows the wait for the transactions that took values before the lock, or is 0. Below version.Integrity, none is open then.
 	usersEndTimestamp uint64
+	// resetTimestamp is 0 unless a setval relies on rows that lack those of any user that commits after it.
+	resetTimestamp uint64
 	// earlierRead has the tables with values of the sequence that finished queries have read since the lock, and the first of their snapshots.
 	earlierRead *QueryRead
 }
@@ -52,36 +56,57 @@ func (t *Transaction) lockSequence(ctx context.Context, id uint32, waitsForUsers
 	t.sequenceLocks = append(t.sequenceLocks, lock)
 	t.fenceRemovals = append(t.fenceRemovals, &metapb.FenceChange{TableId: sequence.GetFenceEntryID(id), TransactionId: t.host.GetWrites().GetID(), IsRemoval: true})
 	if waitsForUsers && t.manager.client.Node.GetClusterVersion() >= version.Integrity {
-		if err := t.setSequenceFence(ctx, id, true); err != nil {
+		if err := t.setSequenceFence(ctx, lock, true); err != nil {
 			return nil, err
 		}
 		if err := t.host.WaitForRunningSequenceUsers(ctx, id); err != nil {
 			return nil, err
 		}
 	}
-	err = t.setSequenceFence(ctx, id, false)
+	err = t.setSequenceFence(ctx, lock, false)
 	lock.fenceTime = time.Now()
 	return committed.GetObject(id).Sequence, err
 }
 
-// setSequenceFence announces the lock of the sequence with the ID. With admitsUsers it stops only the transactions that have taken no value yet.
-func (t *Transaction) setSequenceFence(ctx context.Context, id uint32, admitsUsers bool) error {
+// setSequenceFence announces lock. With admitsUsers it stops only the transactions that have taken no value yet.
+func (t *Transaction) setSequenceFence(ctx context.Context, lock *sequenceLock, admitsUsers bool) error {
 	definition, err := encodeFenceEntry()
 	if err != nil {
 		return err
 	}
-	entryID, transactionID := sequence.GetFenceEntryID(id), t.host.GetWrites().GetID()
+	entryID, transactionID := sequence.GetFenceEntryID(lock.id), t.host.GetWrites().GetID()
 	return t.manager.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
 		// A timestamp as the version does not repeat after the entry's removal.
-		timestamp := snapshot.Timestamp + 1
+		timestamp, current := snapshot.Timestamp+1, snapshot.Catalog.GetTable(entryID)
+		lock.entryVersion = timestamp
 		return &metapb.CatalogChange{Tables: []*metapb.TableChange{{
-			TableId: entryID, ExpectedVersion: snapshot.Catalog.GetTable(entryID).GetVersion(),
+			TableId: entryID, ExpectedVersion: current.GetVersion(),
 			Table: &metapb.Table{
-				Id: entryID, Name: stagingTableName, Version: timestamp, Definition: definition,
+				Id: entryID, Name: stagingTableName, Version: timestamp, OldestWritableVersion: current.GetOldestWritableVersion(), Definition: definition,
 				WriteFence: &metapb.WriteFence{TransactionId: transactionID, Timestamp: timestamp, AdmitsWriters: admitsUsers},
 			},
 		}}}, nil
 	})
+}
+
+// addSequenceResets makes meta refuse change if a user of a reset sequence has committed after resetTimestamp, and otherwise refuse
+// the users that are still open.
+func (t *Transaction) addSequenceResets(change *metapb.CatalogChange) error {
+	for _, lock := range t.sequenceLocks {
+		if lock.resetTimestamp == 0 {
+			continue
+		}
+		definition, err := encodeFenceEntry()
+		if err != nil {
+			return err
+		}
+		entryID, nextVersion := sequence.GetFenceEntryID(lock.id), lock.entryVersion+1
+		change.Tables = append(change.Tables, &metapb.TableChange{
+			TableId: entryID, ExpectedVersion: lock.entryVersion, RequiresNoWrites: true, ScanTimestamp: lock.resetTimestamp,
+			Table: &metapb.Table{Id: entryID, Name: stagingTableName, Version: nextVersion, OldestWritableVersion: nextVersion, Definition: definition},
+		})
+	}
+	return nil
 }
 
 // encodeFenceEntry returns the smallest descriptor of a staging table, since admin check of version 2 decodes every entry. Its index has no ranges.
@@ -103,7 +128,7 @@ func (t *Transaction) stopSequence(ctx context.Context, id uint32, waitsForUsers
 	return true, err
 }
 
-// RecordFinishedRead follows a query that has written no row. The client may pass its result to the setval of a locked sequence.
+// RecordFinishedRead follows a statement. Its result may reach the setval of a locked sequence.
 func (t *Transaction) RecordFinishedRead(read *QueryRead) {
 	for _, lock := range t.sequenceLocks {
 		for _, tableID := range read.TableIDs {
@@ -124,7 +149,8 @@ func takesValuesOf(table *catalog.Table, sequenceID uint32) bool {
 		slices.ContainsFunc(table.ListSequenceObjects(), func(owned *catalog.Object) bool { return owned.ID == sequenceID })
 }
 
-// findEndOfUsers sets lock.usersEndTimestamp if no other transaction with a value of the sequence can still commit.
+// findEndOfUsers sets lock.usersEndTimestamp if no other transaction with a value of the sequence can still commit or,
+// where meta checks those commits, is worth waiting for.
 func (t *Transaction) findEndOfUsers(ctx context.Context, lock *sequenceLock, waits bool) (err error) {
 	if err := sequence.WaitUntilChangeIsKnown(ctx, lock.fenceTime); err != nil {
 		return err
@@ -139,6 +165,7 @@ func (t *Transaction) findEndOfUsers(ctx context.Context, lock *sequenceLock, wa
 	var haveEnded bool
 	if waits {
 		haveEnded, err = t.host.WaitForSequenceUsers(ctx, lock.id, lockedTableIDs)
+		haveEnded = haveEnded || t.manager.client.Node.GetClusterVersion() >= version.Integrity
 	} else {
 		haveEnded = !t.host.MayHaveSequenceUsers(ctx, lock.id, lockedTableIDs)
 	}
@@ -151,18 +178,27 @@ func (t *Transaction) findEndOfUsers(ctx context.Context, lock *sequenceLock, wa
 	})
 }
 
-// checkOpenUsers precedes a setval of a locked sequence. If its query reads tables, it must see the rows of all transactions that
-// took values before the lock: they have ended, and did so before its snapshot or without writing those tables.
-// If it reads none, that applies to lock.earlierRead.
+// checkOpenUsers precedes a setval of a locked sequence, whose value may come from its query or from lock.earlierRead.
 func (t *Transaction) checkOpenUsers(ctx context.Context, target *catalog.Object) error {
-	lock := t.findSequenceLock(target.ID)
+	lock, read := t.findSequenceLock(target.ID), t.host.GetQueryRead()
 	if lock == nil {
 		return nil
 	}
-	read := cmp.Or(t.host.GetQueryRead(), lock.earlierRead)
+	// A query that reads a table again does not rely on the earlier read of it.
+	isOnlyReadEarlier := func(tableID uint32) bool { return read == nil || !slices.Contains(read.TableIDs, tableID) }
+	if lock.earlierRead != nil && slices.ContainsFunc(lock.earlierRead.TableIDs, isOnlyReadEarlier) {
+		if err := t.protectRead(ctx, target, lock, lock.earlierRead); err != nil {
+			return err
+		}
+	}
 	if read == nil {
 		return nil
 	}
+	return t.protectRead(ctx, target, lock, read)
+}
+
+// protectRead fails, or makes one of the commits fail, if read lacks the rows of a transaction that took values before lock.
+func (t *Transaction) protectRead(ctx context.Context, target *catalog.Object, lock *sequenceLock, read *QueryRead) error {
 	if lock.usersEndTimestamp == 0 {
 		if err := t.findEndOfUsers(ctx, lock, true); err != nil {
 			return err
@@ -171,19 +207,38 @@ func (t *Transaction) checkOpenUsers(ctx context.Context, target *catalog.Object
 	if lock.usersEndTimestamp == 0 {
 		return newConcurrentChangeError(target)
 	}
-	if err := t.checkOlderGateways(ctx, target, read); err != nil || lock.usersEndTimestamp <= read.Timestamp {
+	if err := t.checkOlderGateways(ctx, target, read); err != nil {
 		return err
 	}
-	callContext, cancel := context.WithTimeout(ctx, t.manager.client.UnavailableTimeout)
-	defer cancel()
-	lastWrite, err := t.manager.client.Meta.GetLastWrite(callContext, &metapb.LastWriteRequest{TableIds: read.TableIDs, Timestamp: lock.usersEndTimestamp})
-	switch {
-	case lastWrite <= read.Timestamp:
-		return route.ConvertMetaError(ctx, err)
-	case read == lock.earlierRead:
+	switch hasMissed, err := t.hasMissedUser(ctx, lock, read); {
+	case err != nil:
+		return err
+	case hasMissed && read == lock.earlierRead:
 		return newConcurrentChangeError(target)
+	case hasMissed:
+		return errors.Join(newConcurrentChangeError(target), ErrOutdatedAssignment)
 	}
-	return errors.Join(newConcurrentChangeError(target), ErrOutdatedAssignment)
+	if t.manager.client.Node.GetClusterVersion() >= version.Integrity {
+		timestamp := max(read.Timestamp, lock.usersEndTimestamp)
+		lock.resetTimestamp = min(cmp.Or(lock.resetTimestamp, timestamp), timestamp)
+	}
+	return nil
+}
+
+// hasMissedUser reports whether a user of the sequence may have written the tables of read between it and lock.usersEndTimestamp.
+func (t *Transaction) hasMissedUser(ctx context.Context, lock *sequenceLock, read *QueryRead) (bool, error) {
+	tableIDs := slices.DeleteFunc(slices.Clone(read.TableIDs), func(id uint32) bool { return t.changes[id] != nil && t.changes[id].isTruncated })
+	if lock.usersEndTimestamp <= read.Timestamp || len(tableIDs) == 0 {
+		return false, nil
+	}
+	client := t.manager.client
+	callContext, cancel := context.WithTimeout(ctx, client.UnavailableTimeout)
+	defer cancel()
+	lastWrite, err := client.Meta.GetLastWrite(callContext, &metapb.LastWriteRequest{TableIds: tableIDs, Timestamp: lock.usersEndTimestamp})
+	if lastWrite > read.Timestamp && client.Node.GetClusterVersion() >= version.Integrity {
+		lastWrite, err = client.Meta.GetLastWrite(callContext, &metapb.LastWriteRequest{TableIds: []uint32{sequence.GetFenceEntryID(lock.id)}, Timestamp: lock.usersEndTimestamp})
+	}
+	return lastWrite > read.Timestamp, route.ConvertMetaError(ctx, err)
 }
 
 // checkOlderGateways refuses a setval that relies on read while a gateway of version 2 can add rows to its tables. Such a gateway
@@ -236,21 +291,32 @@ func (s *statement) lockIdentityTable(table *catalog.Table) error {
 	return s.lockChangedTables(s.ctx)
 }
 
-// removeUnusedFenceEntries removes the entries that have announced the lock of a sequence, and no longer have a fence.
+// removeUnusedFenceEntries removes the entries that have announced the lock of a sequence, and no longer have a fence. One that
+// records a reset lasts as long as its sequence, since a user need not pin a snapshot.
 func (m *Manager) removeUnusedFenceEntries(ctx context.Context) error {
-	isUnused := func(entry *metapb.Table) bool { return sequence.IsFenceEntryID(entry.Id) && entry.WriteFence == nil }
-	if !slices.ContainsFunc(m.client.Mirror.GetLatestView().Catalog.Tables, isUnused) {
-		return nil
+	if change, err := m.buildFenceEntryRemoval(m.client.Mirror.GetLatestView().Catalog); change == nil {
+		return err
 	}
 	return m.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
-		change := &metapb.CatalogChange{}
-		for _, entry := range snapshot.Catalog.Tables {
-			if isUnused(entry) {
-				change.Tables = append(change.Tables, &metapb.TableChange{TableId: entry.Id, ExpectedVersion: entry.Version})
-			}
-		}
-		return change, nil
+		return m.buildFenceEntryRemoval(snapshot.Catalog)
 	})
+}
+
+func (m *Manager) buildFenceEntryRemoval(stored *kv.Catalog) (change *metapb.CatalogChange, _ error) {
+	for _, entry := range stored.Tables {
+		if !metapb.IsFenceEntryID(entry.Id) || entry.WriteFence != nil {
+			continue
+		}
+		schema, err := m.DecodeCatalog(stored)
+		if err != nil {
+			return nil, err
+		}
+		if entry.OldestWritableVersion == 0 || schema.GetObject(entry.Id&^metapb.FenceEntryFlag) == nil {
+			change = cmp.Or(change, &metapb.CatalogChange{})
+			change.Tables = append(change.Tables, &metapb.TableChange{TableId: entry.Id, ExpectedVersion: entry.Version})
+		}
+	}
+	return change, nil
 }
 
 // lockRestartedSequences follows TRUNCATE ... RESTART IDENTITY. It locks the tables first, as their writers do.

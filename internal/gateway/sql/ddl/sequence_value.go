@@ -20,8 +20,8 @@ var ErrOutdatedAssignment = errors.New("the query of setval read a table before 
 
 // SequenceAssignment is a setval that the transaction has committed on its own, and that outlasts a rollback.
 type SequenceAssignment struct {
-	id       uint32
-	assigned *catalog.Sequence
+	id                 uint32
+	replaced, assigned *catalog.Sequence
 	// entryID is that of the table or object that stores the sequence.
 	entryID         uint32
 	replacedVersion uint64
@@ -35,6 +35,17 @@ func SkipAssignedVersions(assignments []SequenceAssignment, entryID uint32, entr
 		}
 	}
 	return entryVersion
+}
+
+// IsChangedByOthers reports whether anything but assignments has changed the values of the sequence from before to now.
+func IsChangedByOthers(assignments []SequenceAssignment, before, now *catalog.Object) bool {
+	expected := before.Sequence
+	for _, assignment := range assignments {
+		if assignment.id == before.ID && sequence.CompareVersions(assignment.replaced, expected) == 0 {
+			expected = assignment.assigned
+		}
+	}
+	return sequence.CompareVersions(expected, now.Sequence) != 0
 }
 
 // HasChangedSequence reports whether the commit stores the sequence with the ID.
@@ -183,6 +194,7 @@ func (m *Manager) commitAssignment(ctx context.Context, waiter LockWaiter, targe
 		if err != nil {
 			return nil, err
 		}
+		assignment.replaced = schema.GetObject(target.ID).Sequence
 		changes, err := encodeSequenceChanges(schema, map[uint32]*catalog.Sequence{target.ID: assignment.assigned}, nil)
 		if err != nil {
 			return nil, err
@@ -210,7 +222,7 @@ func hasMissedMigration(waiter LockWaiter, latest *kv.Catalog, assignment Sequen
 	}
 	return slices.ContainsFunc([]uint32{assignment.entryID, sequence.GetFenceEntryID(assignment.id)}, func(id uint32) bool {
 		fence := read.Catalog.GetTable(id).GetWriteFence()
-		isLock := fence != nil && (!fence.AdmitsWriters || sequence.IsFenceEntryID(id))
+		isLock := fence != nil && (!fence.AdmitsWriters || metapb.IsFenceEntryID(id))
 		return isLock && fence.TransactionId != waiter.GetID() && fence.TransactionId != latest.GetTable(id).GetWriteFence().GetTransactionId()
 	})
 }

@@ -99,10 +99,14 @@ func (t *Transaction) Execute(ctx context.Context, node *pg.Node, evaluation *ex
 	if isAlone || !t.host.IsReadCommitted() {
 		return t.executeOnce(ctx, node, evaluation, isAlone)
 	}
-	// After a wait for a lock, the statement starts again from what the holder has committed. It keeps its locks.
-	for {
+	// After a wait for a lock, the statement starts again from what the holder has committed. It keeps its locks
+	// until its last attempt.
+	fenceCount := len(t.fenceRemovals)
+	for isRestarted := false; ; isRestarted = true {
 		initial := t.captureState()
-		if err := t.executeOnce(ctx, node, evaluation, isAlone); !errors.Is(err, ErrChangedDuringLockWait) {
+		if err := t.executeOnce(ctx, node, evaluation, isAlone); err == nil && isRestarted {
+			return t.unlockUnchangedTables(ctx, fenceCount)
+		} else if !errors.Is(err, ErrChangedDuringLockWait) {
 			return err
 		}
 		t.restoreState(initial)

@@ -114,6 +114,7 @@ func (t *Transaction) lockChangedTables(ctx context.Context) error {
 			}
 		}
 		change.protectStaleRead()
+		t.dropAbandonedChecks(ctx, change.working)
 		isDiscarded := change.working == nil || change.isTruncated
 		if isDiscarded && t.host.IsCopyOutdated(change.committed) {
 			return newConcurrentChangeError(change.committed)
@@ -123,6 +124,25 @@ func (t *Transaction) lockChangedTables(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// unlockUnchangedTables releases the locks, after the first fenceCount, that only an earlier attempt of the statement needed.
+func (t *Transaction) unlockUnchangedTables(ctx context.Context, fenceCount int) error {
+	isUnused := func(removal *metapb.FenceChange) bool {
+		return !metapb.IsFenceEntryID(removal.TableId) && t.changes[removal.TableId] == nil
+	}
+	for {
+		index := slices.IndexFunc(t.fenceRemovals[fenceCount:], isUnused)
+		if index < 0 {
+			return nil
+		}
+		index += fenceCount
+		if err := t.manager.changeFences(ctx, t.fenceRemovals[index]); err != nil {
+			return err
+		}
+		t.host.UnlockTable(t.fenceRemovals[index].TableId)
+		t.fenceRemovals = slices.Delete(t.fenceRemovals, index, index+1)
+	}
 }
 
 // declareWrites names the changed tables whose rows the transaction has written, so that a migration that copied one

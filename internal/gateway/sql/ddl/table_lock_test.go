@@ -154,8 +154,10 @@ func TestSetvalAfterRestartFollowsOpenUsers(t *testing.T) {
 		migrator.MustRun("BEGIN ISOLATION LEVEL " + level + restart)
 		migrator.Expect("SELECT setval('items_id_seq', 7000)", "7000")
 		migrator.Expect("SET LOCAL lock_timeout = 200", "SET")
-		migrator.Expect(assignment, "ERROR 40001")
-		migrator.MustRun("ROLLBACK")
+		migrator.Expect(assignment, "1")
+		inserter.MustRun("INSERT INTO items VALUES (0); COMMIT")
+		migrator.Expect("COMMIT", "ERROR 40001")
+		inserter.MustRun("BEGIN; SELECT nextval('items_id_seq')")
 	}
 	migrator.MustRun("BEGIN ISOLATION LEVEL READ COMMITTED" + restart)
 	inserter.MustRun("INSERT INTO items VALUES (50); COMMIT")
@@ -177,4 +179,17 @@ func TestMigrationWaitsForOpenChangeOfItsTable(t *testing.T) {
 		}
 	}
 	first.Expect("SELECT size, note, (SELECT count(*) FROM events) FROM items", "NULL|a|0")
+}
+
+func TestRestartedChangeUnlocksRenamedTable(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	first, second := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
+	first.MustRun("CREATE TABLE items (id int)")
+	second.MustRun("BEGIN")
+	assert.Contains(t, runAfterWait(first, second, "ALTER TABLE items RENAME TO archive", "ALTER TABLE IF EXISTS items ADD note text"), "ALTER TABLE")
+	first.MustRun("SET lock_timeout = 5000")
+	first.Expect("INSERT INTO archive VALUES (1)", "INSERT 0 1")
+	first.Expect("BEGIN; ALTER TABLE archive ADD size int; COMMIT", "BEGIN\nALTER TABLE\nCOMMIT")
+	second.Expect("COMMIT", "COMMIT")
 }

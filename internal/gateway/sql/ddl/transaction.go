@@ -42,6 +42,8 @@ type Host interface {
 	IsReadCommitted() bool
 	// LockTable takes the table's exclusive lock, calls setFence, and moves to a later snapshot if it may.
 	LockTable(ctx context.Context, tableID uint32, setFence func() error) error
+	// UnlockTable undoes a LockTable of the current statement, when that ends.
+	UnlockTable(tableID uint32)
 	// TryShareTableLock takes the table's shared lock until the transaction ends, if that needs no wait.
 	TryShareTableLock(ctx context.Context, tableID uint32) error
 	// ReleaseAwaitedLocks ends the shared locks of WaitForTableLock before the statement does.
@@ -53,7 +55,8 @@ type Host interface {
 	// WaitForRunningSequenceUsers waits, for a limited time, until the other writers that have taken values of the sequence have ended
 	// or wait for a lock.
 	WaitForRunningSequenceUsers(ctx context.Context, id uint32) error
-	// MayHaveSequenceUsers is false only if no other open transaction has a value of the sequence, except the writers of lockedTableIDs.
+	// MayHaveSequenceUsers reports whether a setval should wait for other transactions with values of the sequence, except the writers of
+	// lockedTableIDs. Below version.Integrity it is false only if there are none.
 	MayHaveSequenceUsers(ctx context.Context, id uint32, lockedTableIDs []uint32) bool
 	// WaitForSequenceUsers waits, for a limited time, until MayHaveSequenceUsers is false.
 	WaitForSequenceUsers(ctx context.Context, id uint32, lockedTableIDs []uint32) (haveEnded bool, err error)
@@ -303,7 +306,7 @@ func (t *Transaction) buildChange() (*metapb.CatalogChange, error) {
 		}
 		change.Tables = append(change.Tables, objectChange)
 	}
-	return change, nil
+	return change, t.addSequenceResets(change)
 }
 
 // Rollback removes what the transaction has added to meta. It is safe after a commit with an unknown

@@ -3,17 +3,13 @@ package sequence
 import (
 	"context"
 	"slices"
-)
 
-// fenceEntryFlag is above every ID that the catalog's counter gives.
-const fenceEntryFlag = 1 << 30
+	"ordex.invalid/ordex.git/internal/api/metapb"
+)
 
 // GetFenceEntryID returns the ID of the nameless catalog entry whose write fence announces a lock of the sequence with the ID.
 // The fence of the sequence's table cannot do that, since it also stops the writers that take no value.
-func GetFenceEntryID(id uint32) uint32 { return id | fenceEntryFlag }
-
-// IsFenceEntryID reports whether id is a result of GetFenceEntryID.
-func IsFenceEntryID(id uint32) bool { return id/fenceEntryFlag == 1 }
+func GetFenceEntryID(id uint32) uint32 { return id | metapb.FenceEntryFlag }
 
 // LockWaiter is the transaction that uses a sequence.
 type LockWaiter interface {

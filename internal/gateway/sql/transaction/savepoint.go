@@ -30,6 +30,7 @@ type savepoint struct {
 	writes                          kv.Savepoint
 	advisoryLocks                   int
 	writtenTableCount, writtenBytes int
+	writtenTableIDCount             int
 	// totalBytes is the memory of this savepoint and the earlier ones.
 	totalBytes   int
 	foreignKeys  foreignkey.Queue
@@ -46,6 +47,7 @@ func (t *Transaction) AddSavepoint(ctx context.Context, name string) (err error)
 	added := savepoint{
 		name: name, lastPortalNumber: t.portals.GetLastNumber(), settings: t.settings.GetSavepoint(),
 		writtenTableCount: len(t.writtenTables), writtenBytes: t.writtenBytes, foreignKeys: t.foreignKeys, copiedTables: t.copiedTables,
+		writtenTableIDCount: len(t.ListWrittenTableIDs()),
 	}
 	if t.writes != nil {
 		added.writes = t.writes.GetSavepoint()
@@ -134,6 +136,7 @@ func (t *Transaction) releaseAfterError(target savepoint) {
 }
 
 func (t *Transaction) rollBackWritesAndFences(ctx context.Context, target savepoint) (err error) {
+	t.withdrawWrittenTables(target.writtenTableIDCount)
 	if t.writes != nil {
 		err = t.writes.RollBackTo(ctx, target.writes)
 	}

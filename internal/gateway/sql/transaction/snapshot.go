@@ -118,7 +118,7 @@ func (t *Transaction) ReleaseSnapshot() {
 	}
 	t.dropSnapshot()
 	t.isSnapshotUsed, t.keyChanges, t.copiedTables, t.assignments = false, nil, nil, nil
-	t.firstSequenceUse = sequenceUse{}
+	t.firstSequenceUse, t.usedFenceEntries, t.withdrawnTableIDs = sequenceUse{}, nil, nil
 	t.usedSequenceIDs.truncate(0)
 	t.writtenTableIDs.truncate(0)
 	t.foreignKeys.DiscardChecks()

@@ -50,7 +50,7 @@ func (t *Transaction) EndStatement() {
 	t.ResumeUpdates()
 	t.statement.expectedEntries = expectedEntries{}
 	t.settleWrittenTables()
-	if read := t.statement.queryRead; read != nil && t.schemaChanges != nil && t.writtenRowCount == t.statement.writtenRowCount {
+	if read := t.statement.queryRead; read != nil && t.schemaChanges != nil {
 		t.schemaChanges.RecordFinishedRead(read)
 	}
 	if t.advisoryLocks != nil {

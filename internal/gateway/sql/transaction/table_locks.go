@@ -40,6 +40,11 @@ func (t *Transaction) LockTable(ctx context.Context, tableID uint32, setFence fu
 	return t.RenewSnapshot(ctx)
 }
 
+// UnlockTable implements ddl.Host.
+func (t *Transaction) UnlockTable(tableID uint32) {
+	t.advisoryLocks.RemoveTransactionUse(newTableLockKey(tableID, storepb.LockMode_LOCK_MODE_UPDATE))
+}
+
 // WaitForTableLock implements ddl.LockWaiter. The shared lock ends with the statement.
 func (t *Transaction) WaitForTableLock(ctx context.Context, tableID uint32, fence *metapb.WriteFence) (hasWaited bool, err error) {
 	key := newTableLockKey(tableID, storepb.LockMode_LOCK_MODE_SHARE)

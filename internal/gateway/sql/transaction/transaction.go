@@ -113,6 +113,10 @@ type Transaction struct {
 	// another transaction keeps it from committing those values. The activity listing reads both.
 	usedSequenceIDs, writtenTableIDs sharedIDs
 	firstSequenceUse                 sequenceUse
+	// withdrawnTableIDs has the tables that ROLLBACK TO has removed from writtenTableIDs.
+	withdrawnTableIDs []uint32
+	// usedFenceEntries is parallel to usedSequenceIDs, and has the versions at the first values.
+	usedFenceEntries []*metapb.TableVersion
 	// lockedTableIDs has the tables that the transaction has used with ChangesRows.
 	lockedTableIDs []uint32
 	updatePauses   []updatePause

@@ -99,7 +99,7 @@ func (t *Transaction) ReserveWriteMemory(ctx context.Context) error {
 // ConvertWriteError turns an error about a key into one about its table or index.
 func (t *Transaction) ConvertWriteError(err error) error {
 	if duplicate, isDuplicate := errors.AsType[*kv.KeyExistsError](err); isDuplicate {
-		if table := t.findWrittenTable(duplicate.Key); table != nil && t.isIndexReplaced(table, encoding.GetIndexID(duplicate.Key)) {
+		if table := t.findWrittenTable(duplicate.Key); table != nil && t.isDuplicateInDoubt(table, encoding.GetIndexID(duplicate.Key)) {
 			return sqlerror.Newf(pgerrcode.SerializationFailure, `table "%s" was changed by a concurrent transaction`, table.Name)
 		} else if table != nil {
 			return mutation.NewUniqueViolation(table, duplicate.Key, duplicate.Value)
@@ -108,7 +108,40 @@ func (t *Transaction) ConvertWriteError(err error) error {
 	if locked, isLocked := errors.AsType[*kv.LockUnavailableError](err); isLocked {
 		return sqlerror.Newf(pgerrcode.LockNotAvailable, `could not obtain lock on row in relation "%s"`, t.findWrittenTable(locked.Key).Name)
 	}
+	if violation, isSQLError := errors.AsType[*sqlerror.Error](err); isSQLError && violation.Code == pgerrcode.CheckViolation && t.isCheckInDoubt(violation) {
+		return sqlerror.Newf(pgerrcode.SerializationFailure, `a row violates constraint "%s", which a concurrent transaction has not finished adding`, violation.ConstraintName)
+	}
 	return err
+}
+
+// hasMetLock reports whether the transaction may hold the lock of table, or have waited for it.
+func (t *Transaction) hasMetLock(table *catalog.Table) bool {
+	return len(t.awaitedFences) > 0 || t.schemaChanges != nil && t.schemaChanges.HasChanged(table)
+}
+
+// isDuplicateInDoubt reports whether a retry of the transaction may meet no duplicate in an index of table. The lock of a table
+// defers the removal of an index whose build has failed.
+func (t *Transaction) isDuplicateInDoubt(table *catalog.Table, indexID uint32) bool {
+	return t.isIndexReplaced(table, indexID) || t.hasOutdatedSequenceUse() ||
+		table.FindIndexByID(indexID).State == catalog.IndexBuilding && t.hasMetLock(table)
+}
+
+// isCheckInDoubt reports whether the constraint of violation is pending, and its statement may have failed. The lock of a table defers
+// the removal of such a constraint.
+func (t *Transaction) isCheckInDoubt(violation *sqlerror.Error) bool {
+	return slices.ContainsFunc(t.writtenTables, func(table *catalog.Table) bool {
+		check := table.FindCheck(violation.ConstraintName)
+		if table.Name != violation.TableName || check == nil || !check.IsPending() {
+			return false
+		}
+		if check.Builder.TransactionID == 0 {
+			return t.hasMetLock(table)
+		}
+		ctx, cancel := context.WithTimeout(t.services.Client.Context(), t.services.Client.UnavailableTimeout)
+		defer cancel()
+		isAbandoned, err := t.services.Schemas.IsCheckAbandoned(ctx, t.reader.Snapshot(), *check)
+		return isAbandoned || err != nil
+	})
 }
 
 // isIndexReplaced reports whether another transaction has dropped an index of table, whose entries then prove no duplicate.
