@@ -13,6 +13,15 @@ func TestSystemQueries(t *testing.T) {
 	sqltest.CompareScripts(t, dsn)
 }
 
+func TestOmittedColumnsAreUnsupported(t *testing.T) {
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	client.Expect("SELECT unit FROM pg_settings", "ERROR 0A000")
+	client.Expect("SELECT (SELECT relpages) FROM pg_class JOIN pg_index ON indrelid = oid", "ERROR 0A000")
+	client.Expect("SELECT t.is_typed FROM information_schema.tables t", "ERROR 0A000")
+	client.Expect("SELECT unit FROM pg_class pg_settings", "ERROR 42703")
+	client.Expect("CREATE SEQUENCE tables; SELECT is_typed FROM tables", "CREATE SEQUENCE\nERROR 42703")
+}
+
 // PostgreSQL refuses these comparisons, but stored views have them.
 func TestComparedNameInViewIgnoresSearchPathOfReader(t *testing.T) {
 	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])

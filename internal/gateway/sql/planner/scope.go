@@ -9,6 +9,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/setfunction"
 )
@@ -87,6 +88,8 @@ type source struct {
 	isNullable                bool
 	isFunction, isFullyJoined bool
 	isSystemRelation          bool
+	// systemRelationName is the name, without an alias, of a relation of pg_catalog or information_schema.
+	systemRelationName string
 	// isWrittenRow marks the row that a statement writes to a table.
 	isWrittenRow bool
 	// outerJoin is the innermost inner side of an outer join that contains the item, or nil.
@@ -220,15 +223,18 @@ func (b *binder) bindColumnReference(s *scope, node *pg.ColumnRef) (expr.Expr, e
 		}
 		return nil, newUnsupportedError(node.Location, "a whole-row reference")
 	}
-	if slices.ContainsFunc(s.sources, func(item *source) bool { return item.hasSystemColumn(names[0]) }) {
-		return nil, newUnsupportedError(node.Location, "the system column "+names[0])
+	for ; s != nil; s = s.parent {
+		if slices.ContainsFunc(s.sources, func(item *source) bool { return item.hasSystemColumn(names[0]) }) {
+			return nil, newUnsupportedError(node.Location, "the system column "+names[0])
+		}
 	}
 	return nil, newError(node.Location, pgerrcode.UndefinedColumn, `column "%s" does not exist`, names[0])
 }
 
 // hasSystemColumn reports whether PostgreSQL would find such a column with the name in s.
 func (s *source) hasSystemColumn(name string) bool {
-	return (s.isSystemRelation || s.table != nil || s.isWrittenRow) && catalog.IsSystemColumnName(name)
+	return (s.isSystemRelation || s.table != nil || s.isWrittenRow) && catalog.IsSystemColumnName(name) ||
+		pgcatalog.IsOmittedColumn(s.systemRelationName, name)
 }
 
 func (s *scope) resolveColumn(names []string, location int32) (expr.Expr, error) {

@@ -29,7 +29,9 @@ func (b *binder) bindSystemRelation(s *scope, node *pg.RangeVar) (*source, error
 	case relation == nil:
 		return nil, nil
 	}
-	return b.addVirtualTable(s, node, relation)
+	item, err := b.addVirtualTable(s, node, relation)
+	item.systemRelationName = node.Relname
+	return item, err
 }
 
 func (b *binder) addVirtualTable(s *scope, node *pg.RangeVar, relation *pgcatalog.Relation) (*source, error) {

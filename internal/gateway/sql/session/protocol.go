@@ -32,7 +32,8 @@ func (s *Session) ExecuteText(text string) error {
 			p, err = s.portals.open(nil, &s.textStatement)
 		}
 		if err == nil {
-			err = p.execute(0, i == len(parsed)-1)
+			// Several statements form a transaction block, in which even the last can declare a cursor.
+			err = p.execute(0, i == len(parsed)-1 && (i == 0 || s.textStatement.utility.GetDeclareCursorStmt() == nil))
 		}
 	}
 	if err != nil {

@@ -35,3 +35,10 @@ BEGIN; DECLARE c NO SCROLL CURSOR FOR SELECT generate_series(1, 30)
 MOVE 2 c
 MOVE ABSOLUTE 2 c
 ROLLBACK
+-- Several statements in one query string form a transaction block.
+SELECT 1; DECLARE trailing_cursor CURSOR FOR SELECT 2
+FETCH trailing_cursor
+DECLARE trailing_cursor CURSOR FOR SELECT 2
+SELECT 1; DECLARE trailing_cursor CURSOR WITH HOLD FOR SELECT 2
+FETCH trailing_cursor
+CLOSE trailing_cursor
