@@ -96,6 +96,37 @@ func (t *Table) NamesEnum(text string, enum *types.Enum) bool {
 	return slices.Contains(t.ListCastEnumIDs(root), enum.OID-FirstUserOID)
 }
 
+// ConvertEnumDefault turns the labels in the default of c into text, if c no longer has the enum of previousType. It
+// converts only constants and arrays of them, since an operator or a function may depend on the order of the labels.
+func (c *Column) ConvertEnumDefault(previousType types.Type) error {
+	if previousID := GetTypeID(previousType); c.Default == "" || previousID == 0 || previousID == c.TypeID {
+		return nil
+	}
+	root, err := parser.ParseExpression(c.Default)
+	if err != nil || !isConstantValue(root) {
+		return err
+	}
+	syntaxtree.Walk(root, func(node *pg.Node) bool {
+		if name := node.GetTypeCast().GetTypeName(); resolveEnumName(name, []types.Type{previousType}) == 0 {
+			name.Names = []*pg.Node{pg.MakeStrNode("text")}
+		}
+		return true
+	})
+	c.Default, err = parser.FormatExpression(root)
+	return err
+}
+
+// isConstantValue reports whether node has only literals, casts and array constructors.
+func isConstantValue(node *pg.Node) bool {
+	if cast := node.GetTypeCast(); cast != nil {
+		return isConstantValue(cast.Arg)
+	}
+	if array := node.GetAArrayExpr(); array != nil {
+		return !slices.ContainsFunc(array.Elements, func(element *pg.Node) bool { return !isConstantValue(element) })
+	}
+	return node.GetAConst() != nil
+}
+
 // KeepEnumCasts makes each cast in t, a clone of previous, name the enum that it names in previous, if a column still has that.
 // It follows a change of the name of an enum or of the type of a column.
 func (t *Table) KeepEnumCasts(previous *Table) error {

@@ -112,7 +112,9 @@ func (s *statement) applyTypeChange(table, next *catalog.Table, change typeChang
 	if !change.keepsValues {
 		column.Missing = types.Null
 	}
-	convertEnumDefault(column, previous.Type)
+	if err := column.ConvertEnumDefault(previous.Type); err != nil {
+		return err
+	}
 	return s.checkNoViewReads(table, change.position)
 }
 
@@ -199,7 +201,10 @@ func (s *statement) checkTypeDependents(table *catalog.Table, change typeChange)
 	if err := checkIndexTypes(table, table.Indexes...); err != nil {
 		return err
 	}
-	if _, err := planner.BindColumnDefault(table, position); err != nil {
+	if _, err := planner.BindColumnDefault(table, position); sqlerror.HasCode(err, pgerrcode.UndefinedObject) {
+		return sqlerror.NewUnsupported("a change of type under a default that computes a value of the previous enum").
+			WithHint("Drop the default, and set it again afterwards.")
+	} else if err != nil {
 		return err
 	}
 	for _, key := range s.schema.ListReferences(table.GetKey()) {

@@ -3,7 +3,6 @@ package ddl
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -204,11 +203,4 @@ func matchRestoredEnum(saved, existing *catalog.Object) error {
 		}
 	}
 	return nil
-}
-
-// convertEnumDefault turns a label that is the default of column into text if the column no longer has that enum.
-func convertEnumDefault(column *catalog.Column, oldType types.Type) {
-	if literal, isCast := strings.CutSuffix(column.Default, "'::"+oldType.String()); isCast && column.TypeID != catalog.GetTypeID(oldType) {
-		column.Default = literal + "'::" + oldType.GetPhysicalType().String()
-	}
 }

@@ -123,6 +123,9 @@ func convertError(text string, err error) error {
 			_, size := utf8.DecodeRuneInString(text[offset:])
 			offset += size
 		}
+		if clause := findNewerClause(text, offset); clause != "" {
+			result = sqlerror.NewUnsupported(clause)
+		}
 		result.Position = offset + 1
 	}
 	return result

@@ -31,6 +31,25 @@ func TestSyntaxErrorHasBytePosition(t *testing.T) {
 	require.Equal(t, strings.LastIndex(text, "FROM")+1, sqlerror.Convert(err).Position)
 }
 
+func TestNewerConstraintClausesAreUnsupported(t *testing.T) {
+	for text, expectedCode := range map[string]string{
+		"ALTER TABLE t ADD CHECK (a > 0) NOT ENFORCED":         "0A000",
+		"ALTER TABLE t ALTER CONSTRAINT c enforced":            "0A000",
+		"CREATE TABLE é (a int REFERENCES u NOT ENFORCED)":     "0A000",
+		"ALTER TABLE t ADD /* a */ NOT NULL a NOT VALID":       "0A000",
+		"ALTER TABLE t ADD CONSTRAINT c NOT NULL name":         "0A000",
+		"CREATE TABLE t (a int, NOT NULL a)":                   "0A000",
+		"CREATE TABLE t (a int, NOT NULL)":                     "42601",
+		"CREATE TABLE t (a NOT NULL PRIMARY KEY)":              "42601",
+		"ALTER TABLE t ADD CHECK (a > 0) enforced_later":       "42601",
+		"ALTER TABLE t ADD CHECK (a > 0); SELECT 1 a enforced": "42601",
+		"ALTER TABLE t ADD CHECK (a > 0) NOT":                  "42601",
+	} {
+		_, err := Parse(text)
+		require.Equal(t, expectedCode, sqlerror.Convert(err).Code, text)
+	}
+}
+
 func TestExpressionRoundTrip(t *testing.T) {
 	node, err := ParseExpression("price > 0 and name <> 'it''s' -- comment")
 	require.NoError(t, err)

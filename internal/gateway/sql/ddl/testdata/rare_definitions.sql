@@ -45,3 +45,9 @@ CREATE TABLE tokens (id serial, other int DEFAULT nextval('tokens_other_seq'))
 CREATE TABLE tokens (id serial, other int DEFAULT nextval('tokens_id_seq') DEFAULT 1)
 CREATE TABLE tokens (id serial, other date DEFAULT nextval('tokens_id_seq'))
 SELECT to_regclass('tokens')
+-- A default with labels of an enum outlives a change of the column to text.
+CREATE TYPE phase AS ENUM ('open', 'it''s done')
+CREATE TABLE tasks (a phase[] DEFAULT ARRAY['open']::phase[], b phase[] DEFAULT ARRAY['it''s done'::public.phase, NULL], c phase[] DEFAULT ARRAY[]::phase[], d phase DEFAULT 'open'::text::phase, e phase DEFAULT 'open')
+ALTER TABLE tasks ALTER a TYPE text[], ALTER b TYPE varchar(20)[], ALTER c TYPE text[], ALTER d TYPE text, ALTER e TYPE text
+INSERT INTO tasks DEFAULT VALUES RETURNING *
+DROP TABLE tasks; DROP TYPE phase
