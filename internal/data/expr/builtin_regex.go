@@ -28,6 +28,9 @@ const (
 // back references, constraint escapes such as \b and \m, lookaround, and embedded options.
 var sharedPatternSyntax = regexp.MustCompile(`^(?s:[^\\(]|\\[^a-zA-Z0-9]|\\[dDsSwWnrt]|\(+(?:\?:|\\[^a-zA-Z0-9]|\\[dDsSwWnrt]|[^?\\(]|$))*$`)
 
+// ErrNonASCIIPattern is the error of ~* and !~* under the collation "C" for a pattern with a non-ASCII character.
+var ErrNonASCIIPattern = sqlerror.NewUnsupported(`a case-insensitive regular expression with non-ASCII characters under collation "C"`)
+
 var regexOperators = []string{"~", "!~", "~*", "!~*"}
 
 // addRegexOperators adds the operators of the default collation, or with isASCII those of the collation "C".
@@ -78,7 +81,7 @@ func (p patternSyntax) compilePattern(ctx *Context, text string) (_ compiledPatt
 			"a regular expression with back references, lookaround, options, constraint escapes or over %d bytes", maxPatternBytes))
 	}
 	if p.isASCII && p.ignoresCase && utf8.RuneCountInString(text) != len(text) {
-		return compiledPattern{}, sqlerror.NewUnsupported(`a case-insensitive regular expression with non-ASCII characters under collation "C"`)
+		return compiledPattern{}, ErrNonASCIIPattern
 	}
 	text, err = p.translatePattern(ctx, text)
 	if err != nil {

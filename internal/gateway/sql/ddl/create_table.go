@@ -282,7 +282,12 @@ func (s *statement) addCheck(table *catalog.Table, constraint *pg.Constraint) (*
 		return nil, err
 	}
 	isLegacy := s.isLegacyDefinition(table, constraint.RawExpr, catalog.FormatDefinitionKey(table.GetSchemaName(), table.Name, constraint.Conname))
-	text, isRevised, err := planner.DefineCheck(s.evaluation, constraint.RawExpr, table, isLegacy)
+	condition := constraint.RawExpr
+	// A dump of an earlier release has the stored text.
+	if s.getLegacyDefinitions() == catalog.AllDefinitions {
+		condition = planner.RemoveRefusedCollations(condition, table)
+	}
+	text, isRevised, err := planner.DefineCheck(s.evaluation, condition, table, isLegacy)
 	if err := cmp.Or(s.checkEnumCasts(table, constraint.RawExpr), err); err != nil {
 		return nil, err
 	}

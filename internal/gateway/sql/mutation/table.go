@@ -48,7 +48,7 @@ func Compile(table *catalog.Table) (*Table, error) {
 		if err != nil {
 			return nil, err
 		}
-		condition, err := planner.BindCheck(node, table, !check.IsRevised)
+		condition, err := planner.BindCheck(planner.RemoveRefusedCollations(node, table), table, !check.IsRevised)
 		if err != nil {
 			return nil, err
 		}

@@ -110,6 +110,10 @@ func DefineCheck(ctx *expr.Context, node *pg.Node, table *catalog.Table, isLegac
 	if err != nil {
 		return "", false, err
 	}
+	// Once stored, it could not be told from one of cluster version 1, which RemoveRefusedCollations changes.
+	if len(listRefusedMatches(node, table)) > 0 {
+		return "", false, expr.ErrNonASCIIPattern
+	}
 	isRevised, err = defineWithRules(node, isLegacy, func(isLegacy bool) error { _, err := BindCheck(node, table, isLegacy); return err })
 	if err == nil {
 		text, err = parser.FormatExpression(node)

@@ -73,6 +73,7 @@ func updateDefault(column *catalog.Column) string {
 
 // UpdateCheck returns the text that gives a new CHECK of table the meaning of the stored expression.
 func UpdateCheck(table *catalog.Table, expression string) string {
+	expression = updateCollations(table, expression)
 	if !clockWordPattern.MatchString(expression) {
 		return expression
 	}

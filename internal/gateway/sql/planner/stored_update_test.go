@@ -1,14 +1,17 @@
 package planner_test
 
 import (
+	"cmp"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 )
 
@@ -45,6 +48,33 @@ func TestClockLiteralKeepsTypeOfEachComparison(t *testing.T) {
 		for _, text := range []string{query, planner.UpdateCheck(table, condition)} {
 			assert.Regexp(t, `'now'::text::timestamp[^']*starts_at.*'now'::text::date[^']*ends_on`, text)
 			assert.Equal(t, strings.Contains(condition, "NOT"), strings.Contains(text, "NOT ("), text)
+		}
+	}
+}
+
+func TestStoredCheckLosesOnlyRefusedCollations(t *testing.T) {
+	orders, _ := loadCatalog(t).GetTable("orders")
+	table := orders.Clone()
+	table.Columns = append(table.Columns, catalog.Column{Name: "code", Type: types.Text})
+	table.BuildLayouts()
+	for condition, expected := range map[string]string{
+		`code COLLATE "C" ILIKE ANY (ARRAY['é%'])`:                `code ILIKE ANY(ARRAY['é%'])`,
+		`code COLLATE "C" > 'a' COLLATE "POSIX"`:                  `code > 'a'`,
+		`lower(code COLLATE "C") ~* 'é'`:                          `lower(code) ~* 'é'`,
+		`code COLLATE "C" ~* 'e' OR code !~* 'é' COLLATE "C"`:     `((code COLLATE "C") ~* 'e') OR (code !~* 'é')`,
+		`(lower(code COLLATE "C") COLLATE "default") ~* 'é'`:      "",
+		`length(code COLLATE "C")::text ~* 'é'`:                   "",
+		`lower(code COLLATE "C") = 'é' OR code COLLATE "C" ~ 'é'`: "",
+	} {
+		assert.Equal(t, cmp.Or(expected, condition), planner.UpdateCheck(table, condition))
+		table.Checks = []catalog.Check{{Name: "is_valid", Expression: condition}}
+		compiled, err := mutation.Compile(table)
+		if assert.NoError(t, err, condition) && expected != "" && !strings.Contains(condition, "!~*") {
+			row := make([]types.Datum, len(table.Columns))
+			for position := range row {
+				row[position] = types.NewText("É")
+			}
+			assert.NoError(t, compiled.CheckRow(&expr.Context{}, row), condition)
 		}
 	}
 }

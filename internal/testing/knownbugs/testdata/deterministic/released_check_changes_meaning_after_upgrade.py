@@ -1,8 +1,8 @@
 """Stored data of cdcf252 opens whole, and its rows satisfy its valid constraints.
 
-A CHECK is stored as text. d01c3c0 changed the meaning of \\w and of COLLATE "C", and refuses some uses of collations.
+A CHECK is stored as text. d01c3c0 changed the meaning of \\w and of COLLATE "C".
 Expected: after the upgrade, a row that cdcf252 accepted can still be updated.
-Actual: 23514 for the first two constraints. With the others, every INSERT and UPDATE of the table gives 0A000 or 42P21.
+Actual: 23514.
 --control restarts the cluster with cdcf252.
 """
 from harness import *
@@ -10,9 +10,6 @@ from harness import *
 VALUES_BY_CONDITION = {
     r"code !~ '\w'": "é",
     """lower(code COLLATE "C") = 'é'""": "É",
-    """code COLLATE "C" ILIKE ANY (ARRAY['a%'])""": "ab",
-    """code COLLATE "C" ~* 'é'""": "É",
-    '''code COLLATE "C" > 'a' COLLATE "POSIX"''': "b",
 }
 
 with Cluster(gateway_count=1, binary=os.environ["ORDEX_RELEASED"]) as cluster:
