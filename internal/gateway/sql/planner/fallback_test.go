@@ -27,13 +27,26 @@ func TestSortHasAFallbackThatStreams(t *testing.T) {
 }
 
 func TestFallbackDoesNotRepeatALongSeries(t *testing.T) {
-	statement, err := buildStatement(loadCatalog(t), "SELECT n, o.customer_id FROM generate_series(1, 3000000) n JOIN orders o ON o.id = n ORDER BY n")
-	require.NoError(t, err)
-	pipelines := append(plan.ListPipelines(statement.Plan.Steps[0]), statement.Plan.Steps)
-	for _, steps := range pipelines {
-		assert.False(t, slices.ContainsFunc(steps[1:], func(step plan.Step) bool {
-			_, isSeries := step.(*plan.Generate)
-			return isSeries
-		}))
+	for _, text := range []string{
+		"SELECT n, o.customer_id FROM generate_series(1, 3000000) n JOIN orders o ON o.id = n ORDER BY n",
+		"WITH s AS MATERIALIZED (SELECT generate_series(1, 3000000) n) SELECT n, o.customer_id FROM s JOIN orders o ON o.id = n ORDER BY n",
+	} {
+		statement, err := buildStatement(loadCatalog(t), text)
+		require.NoError(t, err, text)
+		pipelines := append(plan.ListPipelines(statement.Plan.Steps[0]), statement.Plan.Steps)
+		for _, steps := range pipelines {
+			assert.False(t, slices.ContainsFunc(steps[1:], repeatsSeries), text)
+		}
 	}
+}
+
+// repeatsSeries reports whether step generates a series for each of its input rows.
+func repeatsSeries(step plan.Step) bool {
+	switch step.(type) {
+	case *plan.Generate:
+		return true
+	case *plan.HashJoin:
+		return false
+	}
+	return slices.ContainsFunc(slices.Concat(plan.ListPipelines(step)...), repeatsSeries)
 }

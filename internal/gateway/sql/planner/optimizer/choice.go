@@ -24,7 +24,8 @@ type joinChoice struct {
 	hashKeys []hashKey
 	// isMerged makes that a merge join.
 	isMerged bool
-	// isLongList reports that a function, VALUES or a shared query gives the same many rows for each input row.
+	// isLongList reports that a function, VALUES or a shared query gives the same many rows for each input row,
+	// or drives a subquery that is read to its end.
 	isLongList bool
 	// branches, if set, are those of a union, which are merged by mergeKeys.
 	branches  []*queryPlan
@@ -196,6 +197,9 @@ func (g *joinGraph) newSubqueryChoice(node *joinNode, child *queryPlan, filters 
 	choice := &joinChoice{node: node, child: child, estimate: child.estimate, ordering: child.restrictOrdering(node.outputs), filters: filters}
 	if node.Join == plan.Inner && child.graph.usage.isRepeated && !child.original.IsScalarAggregate() {
 		choice.rowCount = min(choice.rowCount, choice.matchCount)
+	}
+	if driver := child.joins.driver; driver != nil && (node.Join == plan.Inner || node.Join == plan.Left) && !child.original.HasLimit() {
+		choice.isLongList = driver.isLongList
 	}
 	g.applyJoinKind(choice)
 	return choice
