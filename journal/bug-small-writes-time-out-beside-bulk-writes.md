@@ -6,7 +6,8 @@
 - **Fix.** A leader logs large commands through a window of about 6,000 keys, and one at a time after one that took over 100 ms. Resolutions have a window of their own,
   because they free the disk space for which a prepare may wait. A gateway puts 2,048 keys in each prepare of a flush above 512 KiB. A smaller flush is divided as before,
   since one request is atomic, and more of them would add deadlocks.
-- **Test.** `TestBulkWindowBoundsTheWorkBeforeASmallWrite` and `TestResolutionsDoNotWaitBehindPrepares` in `store`. They test the window alone, since the rest is latency.
+- **Test.** `TestBulkWindowBoundsTheWorkBeforeASmallWrite` and `TestResolutionsDoNotWaitBehindPrepares` in `store`. `TestBulkCommandIsNotLoggedOutsideItsWindow` there shows that a leader uses the window,
+  and `TestTransactions/PreparesOfLargeFlushAreShort` in `gateway/kv/transaction` that a gateway divides a flush.
 - **Measurements,** on a shared machine with 32 cores and a load of 60 to 200. The slowest insert beside writes of 300,000 rows took 7.6 s before, and 1.3 to 4.4 s in four runs with a
   window of 11,000 keys and prepares of 4,096. The script passed 1 of 2 runs with those sizes, 2 of 3 with 10,000 and 2,048, and 5 of 5 with 6,000 and 2,048.
 - **Cost.** Large writes wait for more rounds. Old and new ran alternately on that machine, before resolutions had their own window. Inserting 500,000 rows with an index took 1.7, 2.4 and 2.3 s before, and 4.8, 2.4 and 3.2 s after.

@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -316,7 +317,10 @@ func TestReplicaWithBlockedDiskNamesNoLeader(t *testing.T) {
 				for _, report := range blocked.process.Load().host.BuildReport().GetReplicas() {
 					assert.Empty(t, report.GetVoterNodeIds(), "meta would take the report for a leader's")
 				}
-				_, _, err := replica.Propose(t.Context(), []byte("refused"))
+				// A queued proposal would get the same error, but only after the blocked sync.
+				ctx, cancel := context.WithTimeout(t.Context(), blockDuration/4)
+				defer cancel()
+				_, _, err := replica.Propose(ctx, []byte("refused"))
 				assert.Equal(t, &replication.NotLeaderError{GroupID: 1}, err)
 				c.writeValues(1, 1)
 				time.Sleep(blockDuration)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
 
@@ -99,5 +100,19 @@ func TestBulkWindowStaysNarrowWhileCommandsWaitForEachOther(t *testing.T) {
 			fillWindow(window, large, false, 10*time.Millisecond)
 		}
 		require.Equal(t, initialCount, fillWindow(window, large, false, 10*time.Millisecond))
+	})
+}
+
+func TestBulkCommandIsNotLoggedOutsideItsWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The server has no database, which a command uses only after its admission.
+		s, replica, command := &server{}, &replication.Replica{}, buildDeletion(storepb.TargetPrepareKeyCount)
+		require.True(t, s.getBulkWindow(replica.GroupID(), command).turn.TryAcquire(1))
+		startTime := time.Now()
+		require.NotPanics(t, func() {
+			_, _, err := s.proposeBulk(t.Context(), replica, command, deletesOrLocks)
+			require.ErrorIs(t, err, replication.ErrOverloaded)
+		})
+		require.Equal(t, bulkWriteTimeout, time.Since(startTime))
 	})
 }

@@ -61,7 +61,9 @@ func TestInterruptibleRegexFindsMatchAtEnd(t *testing.T) {
 }
 
 func TestTrimWithLongCutset(t *testing.T) {
-	operands := []Expr{newTextLiteral(strings.Repeat("é", 1_000_000) + "xéxà"), newTextLiteral(strings.Repeat("à", 1_000_000) + "é")}
+	// At this size, a search of the cutset for each character outlasts the timeout of the test binary.
+	const characterCount = 8_000_000
+	operands := []Expr{newTextLiteral(strings.Repeat("é", characterCount) + "xéxà"), newTextLiteral(strings.Repeat("à", characterCount) + "é")}
 	result, err := mustBuild(NewFunction("btrim", operands)).Eval(&Context{}, nil)
 	require.NoError(t, err)
 	require.Equal(t, "xéx", result.Text())

@@ -38,6 +38,13 @@ var triggers = []struct {
 		require.Equal(f, 30, f.runText(30, "SELECT * FROM information_schema.columns"))
 		f.runText(30, `SELECT relname, attname, format_type(atttypid, atttypmod) FROM pg_class c JOIN pg_attribute ON attrelid = c.oid ORDER BY 1, attnum`)
 	}},
+	{"aggregate states of one row", func(f fixture) {
+		calls := make([]string, 150)
+		for index := range calls {
+			calls[index] = fmt.Sprintf("length(max(repeat(n::text, %d)))", 4_000_000+index)
+		}
+		require.Zero(f, f.runText(1, "SELECT "+strings.Join(calls, ", ")+" FROM generate_series(1, 2) n"))
+	}},
 	{"lock listings", func(f fixture) {
 		require.Equal(f, 100, f.runText(100, "SELECT count(pg_advisory_lock(#, n)) FROM generate_series(1, 200) n"))
 		require.Positive(f, f.runText(200, "SELECT count(*) FROM pg_locks"))

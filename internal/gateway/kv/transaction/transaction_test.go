@@ -40,6 +40,7 @@ func TestTransactions(t *testing.T) {
 	t.Run("Conflicts", f.testConflicts)
 	t.Run("Deadlock", f.testDeadlock)
 	t.Run("LargeTransaction", f.testLargeTransaction)
+	t.Run("PreparesOfLargeFlushAreShort", f.testPreparesOfLargeFlushAreShort)
 	t.Run("LatePrepare", f.testLatePrepare)
 	t.Run("LockWaitBetweenMoves", f.testLockWaitBetweenMoves)
 	t.Run("LostCommitReply", f.testLostCommitReply)
@@ -138,6 +139,20 @@ func (f writeFixture) testLargeTransaction(t *testing.T) {
 	values, err := kvtest.ScanValues(t.Context(), kvtest.BeginReader(t, f.client), index.MakeKey(), (index + 1).MakeKey(), 0, kv.ReadOptions{MaxBytes: 1 << 20, Bulk: true})
 	require.NoError(t, err)
 	require.Len(t, values, count)
+}
+
+func (f writeFixture) testPreparesOfLargeFlushAreShort(t *testing.T) {
+	index := kvtest.CreateIndex(t, f.client)
+	writes := f.client.BeginTransaction(kvtest.BeginReader(t, f.client))
+	for id := range 20_000 {
+		writes.Put(index.MakeKey(id), make([]byte, 32))
+	}
+	keyCount := 0
+	for _, rest, err := storepb.NextWrite(writes.BuildNextPrepare(t).Writes); err == nil; _, rest, err = storepb.NextWrite(rest) {
+		keyCount++
+	}
+	require.Equal(t, storepb.TargetPrepareKeyCount, keyCount)
+	require.NoError(t, writes.Commit(t.Context()))
 }
 
 func (f writeFixture) testLatePrepare(t *testing.T) {

@@ -22,6 +22,7 @@ func TestLargeValuesAreReserved(t *testing.T) {
 	for _, query := range []string{
 		"SELECT " + longArray + " FROM generate_series(1, 1000)",
 		"COPY (SELECT " + longArray + " FROM generate_series(1, 1000)) TO STDOUT",
+		"UPDATE sizes SET note = 'x' RETURNING (SELECT " + longArray + " FROM generate_series(1, 1000))",
 		"SELECT length(" + longArray + "::text) FROM generate_series(1, 1000)",
 		"SELECT 1 FROM sizes, ROWS FROM (" + repeatList("unnest(ARRAY[repeat(note, 4000000)])", ", ", 40) + ")",
 		"SELECT 1 FROM sizes WHERE note = repeat('x', 15000001) OR note = repeat('x', 15000002) OR note = repeat('x', 15000003)",
