@@ -31,7 +31,7 @@ func (s *statement) setComment(node *pg.CommentStmt) error {
 	case pg.ObjectType_OBJECT_COLUMN:
 		comment, err = findColumnComment(next, partName)
 	case pg.ObjectType_OBJECT_INDEX, pg.ObjectType_OBJECT_TABCONSTRAINT:
-		if index := table.FindIndex(partName); index != nil {
+		if index := table.FindIndex(partName); index != nil && (node.Objtype == pg.ObjectType_OBJECT_INDEX || isKeyConstraint(table, index)) {
 			s.setIndexComment(index, node)
 			s.replaceEntry(entry, next)
 			return nil
@@ -72,6 +72,11 @@ func findColumnComment(entry catalog.Entry, name string) (*string, error) {
 		return nil, sqlerror.Newf(pgerrcode.UndefinedColumn, `column "%s" of relation "%s" does not exist`, name, entry.GetName())
 	}
 	return &catalog.GetColumns(entry)[position].Comment, nil
+}
+
+// isKeyConstraint reports whether the name of index denotes a constraint. A CHECK or foreign key may share it with a plain index.
+func isKeyConstraint(table *catalog.Table, index *catalog.Index) bool {
+	return index.IsConstraint || table.FindCheck(index.Name) == nil && table.FindForeignKey(index.Name) == nil
 }
 
 // setIndexComment sets the comment of index or of its constraint. Below cluster version 3 they share one.

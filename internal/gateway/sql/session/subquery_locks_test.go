@@ -1,8 +1,11 @@
 package session_test
 
 import (
+	"regexp"
+	"strconv"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 )
 
@@ -85,5 +88,27 @@ func TestSkipLockedRunsFilterWithSideEffectOnlyForNeededRows(t *testing.T) {
 		worker := sqltest.Connect(t, dsn)
 		worker.MustRun("BEGIN")
 		worker.Expect("SELECT id FROM jobs WHERE pg_try_advisory_xact_lock(customer_id) ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED", expectedID)
+	}
+}
+
+func TestLockOfUnrelatedRowKeepsThePlanOfAPage(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	client.MustRun(`CREATE TABLE shops (id int PRIMARY KEY, min_product_id int); INSERT INTO shops VALUES (1, 0);
+		CREATE TABLE items (id int PRIMARY KEY, order_id int, product_id int); CREATE INDEX ON items (order_id); CREATE INDEX ON items (product_id);
+		INSERT INTO items SELECT i, i / 40, i % 6000 FROM generate_series(1, 20000) i; ANALYZE`)
+	const selective = "order_id IN (SELECT order_id FROM items WHERE product_id = 5999)"
+	for _, query := range []string{
+		"SELECT id FROM items WHERE " + selective + " AND product_id > (SELECT min_product_id FROM shops WHERE id = 1 FOR SHARE) ORDER BY id LIMIT 5",
+		"WITH shop AS (SELECT FROM shops WHERE id = 1 FOR UPDATE) SELECT id FROM shop, items WHERE " + selective + " ORDER BY id LIMIT 5",
+	} {
+		explained, keyCount := client.MustRun("EXPLAIN ANALYZE "+query), 0
+		for _, match := range regexp.MustCompile(`\b(?:keys|cache_hits)=(\d+)`).FindAllStringSubmatch(explained, -1) {
+			count, err := strconv.Atoi(match[1])
+			require.NoError(t, err)
+			keyCount += count
+		}
+		require.Positive(t, keyCount)
+		require.Less(t, keyCount, 3000, explained)
 	}
 }

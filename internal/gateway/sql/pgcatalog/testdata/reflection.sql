@@ -32,6 +32,8 @@ COMMENT ON INDEX shelf_a_b_key IS 'index'; COMMENT ON INDEX shelf_pkey IS 'prima
 SELECT conname, obj_description(oid, 'pg_constraint'), obj_description(conindid, 'pg_class') FROM pg_constraint WHERE conrelid = 'shelf'::regclass AND contype IN ('p', 'u') ORDER BY 1
 COMMENT ON CONSTRAINT shelf_a_b_key ON shelf IS NULL
 SELECT obj_description(oid, 'pg_constraint'), obj_description(conindid, 'pg_class') FROM pg_constraint WHERE conname = 'shelf_a_b_key'
+CREATE INDEX book_x_y_fkey ON book (x, y); COMMENT ON CONSTRAINT book_x_y_fkey ON book IS 'not the index'
+SELECT obj_description(oid, 'pg_constraint'), obj_description('book_x_y_fkey'::regclass, 'pg_class') FROM pg_constraint WHERE conname = 'book_x_y_fkey'
 SET client_min_messages = warning
 CREATE TABLE a_table_whose_name_is_longer_than_the_limit_of_sixty_three_bytes_for_names (id serial)
 SELECT nextval(pg_get_serial_sequence('a_table_whose_name_is_longer_than_the_limit_of_sixty_three_bytes_for_names', 'id')), 'a_table_whose_name_is_longer_than_the_limit_of_sixty_three_bytes_for_names'::regclass

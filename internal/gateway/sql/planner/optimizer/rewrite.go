@@ -14,7 +14,7 @@ func (best *queryPlan) listRewrites() []*logical.Query {
 	rewrites := []*logical.Query{g.rewriteExtremes(best.getRank()), g.rewriteUnionLimit(), g.rewriteFirstOfGroups(), g.rewriteFirstOfPartitions()}
 	hasDriver := slices.ContainsFunc(g.nodes, func(node *joinNode) bool { return node.IsDriver })
 	// A driver would search the rows of a locking subquery for each of its keys, and so lock rows beyond the page.
-	hasLazyLocks := g.isInPage() && g.query.ContainsQuery(func(q *logical.Query) bool { return q != g.query && q.Locker != nil && q.Limit == nil })
+	hasLazyLocks := g.isInPage() && slices.ContainsFunc(g.nodes, (*joinNode).locksRowsOnDemand)
 	for _, node := range g.nodes {
 		rewrites = append(rewrites, g.rewriteEarlyGrouping(node), g.rewriteLateJoin(node))
 		if !hasDriver && !hasLazyLocks {
@@ -29,6 +29,12 @@ func (best *queryPlan) listRewrites() []*logical.Query {
 		}
 	}
 	return slices.DeleteFunc(rewrites, func(query *logical.Query) bool { return query == nil })
+}
+
+// locksRowsOnDemand reports whether the rows that n locks can depend on the order of the joins.
+func (n *joinNode) locksRowsOnDemand() bool {
+	isIndependent := n.required == 0 && (n.Join == plan.Single || n.Join == plan.First || n.neighbors&^n.bit == 0)
+	return n.Query != nil && !isIndependent && n.Query.ContainsQuery(func(q *logical.Query) bool { return q.Locker != nil && q.Limit == nil })
 }
 
 // cloneJoins returns a copy of the joins and conditions of query, in which the slots of needed are
