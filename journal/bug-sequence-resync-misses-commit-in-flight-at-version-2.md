@@ -1,0 +1,7 @@
+# Sequence resync misses commit in flight at version 2
+
+- **Found by:** A developer (a model).
+- **Symptom:** `ALTER SEQUENCE ... RESTART` with `setval` to a column's maximum can repeat the ID of a transaction whose gateway is cut off during its COMMIT, across an election of meta.
+- Cause: at cluster version 2 a commit cannot list its sequences, so `checkUsedSequences` (internal/gateway/sql/transaction/sequence_locks.go) runs once, before the commit is sent. Version 3 has meta check it. The journal has the options that were rejected.
+- **Open:** No fix was tried.
+- **Test:** `sequence_resync_misses_commit_in_flight_at_version_2.py` in testing/knownbugs, an expected failure.
