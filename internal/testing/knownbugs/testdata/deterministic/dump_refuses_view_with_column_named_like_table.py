@@ -1,4 +1,4 @@
-"""A dump fails only for a view that it cannot write (BK5).
+"""A dump fails only for a view that it cannot write.
 
 The view has a join with column aliases, and reads the column products.category beside the table category, which then gets a column.
 Expected: the dump succeeds, and the restored view has the same rows.

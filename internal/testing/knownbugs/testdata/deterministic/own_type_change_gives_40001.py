@@ -1,4 +1,4 @@
-"""40001 follows only a conflict with another transaction or a fault, so a retry can succeed (TX4, PG1).
+"""40001 follows only a conflict with another transaction or a fault, so a retry can succeed.
 
 A single session prepares an INSERT in a transaction, changes the type of the column, and executes the INSERT again.
 Expected, as in PostgreSQL: both rows are stored. Actual: 40001 in every attempt. --control prepares the INSERT before the transaction.

@@ -1,4 +1,4 @@
-"""A CHECK or default of d01c3c0 keeps its results after an upgrade (CO1, UP2).
+"""A CHECK or default of d01c3c0 keeps its results after an upgrade.
 
 Both call concat_ws with a separator of type char(n). ORDEX_OLD is the binary of d01c3c0.
 Expected: a stored row can be updated, and the default gives the same value.

@@ -1,4 +1,4 @@
-"""A view gives the same rows under every search_path (PG1).
+"""A view gives the same rows under every search_path.
 
 The view compares a subquery's regclass column with names. Expected, as in PostgreSQL: 2 under both paths.
 Actual: 0 under a path without public. --control has the cast in the comparison itself.

@@ -1,4 +1,4 @@
-"""statement_timeout ends a statement, also while it is planned (PG9, SN9).
+"""statement_timeout ends a statement, also while it is planned.
 
 The query has 1,500 conditions of the form (a > n OR c = n), and both columns lead an index.
 Expected: a result or 57014 soon after the timeout of 1 s. Actual: planning uses a core for many seconds. --control has no index on c.

@@ -1,4 +1,4 @@
-"""A restore gives the dumped values (BK5), also with the tools of d01c3c0 and upgraded gateways.
+"""A restore gives the dumped values, also with the tools of d01c3c0 and upgraded gateways.
 
 Each value of the first column starts with U+FEFF. ORDEX_OLD is the binary of d01c3c0.
 Expected: dump and restore keep every value. Actual: both succeed, and the first row of each later batch has lost that character.

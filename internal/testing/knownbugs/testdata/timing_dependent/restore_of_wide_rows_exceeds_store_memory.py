@@ -1,4 +1,4 @@
-"""A store stays within --memory-limit, also under a COPY of any size (SN12).
+"""A store stays within --memory-limit, also under a COPY of any size.
 
 ADD COLUMN has widened 24 rows to 7.9 MB each. Their dump is restored into stores of 256 MiB.
 Expected: no store's peak resident size exceeds the limit by more than a tenth.

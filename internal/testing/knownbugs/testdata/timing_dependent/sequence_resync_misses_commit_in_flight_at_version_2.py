@@ -1,4 +1,4 @@
-"""Serial values are unique (CO3): a setval after RESTART sees the rows of every transaction that has a value (docs/internals/commits.md).
+"""Serial values are unique: a setval after RESTART sees the rows of every transaction that has a value (docs/internals/commits.md).
 
 The cluster runs the current build at version 2. A gateway is cut off for about 4 s while it commits an INSERT, and meta elects a leader. A migration resynchronizes the sequence meanwhile.
 Expected: the COMMIT or the migration fails, or the next ID is 3.
