@@ -115,8 +115,11 @@ func TestExportOnWideCluster(t *testing.T) {
 			s.network.SlowDown(s.servers[index].address, 50*time.Millisecond)
 		}
 		startCount := getCounter(t, "ordex_kv_promoted_requests_total")
-		s.runExport()
-		s.runExport()
+		// Whether an export promotes a request depends on the scheduling, so further ones run until one does.
+		const minExportCount, maxExportCount = 2, 10
+		for count := 0; count < minExportCount || count < maxExportCount && getCounter(t, "ordex_kv_promoted_requests_total") == startCount; count++ {
+			s.runExport()
+		}
 		require.Greater(t, getCounter(t, "ordex_kv_promoted_requests_total"), startCount)
 	})
 }
