@@ -1,7 +1,9 @@
-# Old dump tools lose byte order mark
+# The tools of d01c3c0 lost a leading U+FEFF
 
 - **Found by:** An independent tester of recent fixes (a model).
-- **Symptom:** with d01c3c0's `dump` and `restore` against an upgraded gateway, a first column that starts with U+FEFF loses that character in one row of each batch (5 of 12,000), and both commands succeed.
-- Cause: copyformat/writer.go:97 escapes later rows only in dump mode, which the old tool does not set, and COPY FROM (read_text.go:21) skips the mark at each batch. d01c3c0 and 0cb5dde pass. The three other combinations of old and new tools pass.
-- **Open:** No fix was tried.
-- **Test:** `old_dump_tools_lose_byte_order_mark.py` in testing/knownbugs, an expected failure.
+- **Symptom:** With `dump` and `restore` of d01c3c0 and an upgraded gateway, 5 of 12,000 rows lost the U+FEFF that started their first value. Both commands succeeded.
+- **Cause:** Since 508c110, `COPY TO` escaped the character in later rows only in dump mode, which the old tool does not set. `restore` starts a `COPY FROM` for each batch, and each skips a byte order mark.
+- **Fix:** The character is escaped at the start of every row again.
+- **Rejected:** Recognizing the statements of the old tool. Any other program that splits the output at line ends, which worked with d01c3c0, would still lose the character.
+- **Test:** `TestByteOrderMarkIsEscapedAtStartOfEachRow`.
+- **Cost:** psycopg [shows the backslash](bug-copy-to-escapes-first-byte-order-mark.md) in the first column of any row, as with d01c3c0, not only in the first row.

@@ -278,7 +278,7 @@ func (r *restorer) readBatch() (batch []byte, isEnd bool, err error) {
 		if string(line) == endOfDataLine {
 			return batch, true, nil
 		}
-		// COPY would skip this character. The dump tool of an earlier release does not make a gateway escape it in every row.
+		// COPY would skip this character. A gateway escapes it, but a row that was added by hand may lack the escape.
 		if len(batch) == 0 && bytes.HasPrefix(line, []byte(copyformat.ByteOrderMark)) {
 			batch = append(batch, '\\')
 		}

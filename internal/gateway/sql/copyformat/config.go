@@ -57,8 +57,6 @@ type columnConfig struct {
 
 // Config is a validated description of one COPY.
 type Config struct {
-	// IsReadInParts tells a Writer that each row may be the first of some COPY FROM.
-	IsReadInParts bool
 	// KeepsByteOrderMark makes a U+FEFF at the start of the input a part of the first value.
 	KeepsByteOrderMark       bool
 	tableName                string

@@ -205,17 +205,14 @@ func BenchmarkRead(b *testing.B) {
 	}
 }
 
-func TestByteOrderMarkIsEscapedOnlyWhereDataCanStart(t *testing.T) {
-	for isReadInParts, expected := range map[bool]string{false: "\\@\t@\n@\t@\n", true: "\\@\t@\n\\@\t@\n"} {
-		config, err := NewConfig("orders", []Column{{"first", types.Text}, {"second", types.Text}}, nil, false)
+func TestByteOrderMarkIsEscapedAtStartOfEachRow(t *testing.T) {
+	config, err := NewConfig("orders", []Column{{"first", types.Text}, {"second", types.Text}}, nil, false)
+	require.NoError(t, err)
+	writer, mark := NewWriter(config, &types.Environment{}), types.NewText(ByteOrderMark)
+	var data []byte
+	for range 2 {
+		data, err = writer.AppendRow(data, []types.Datum{mark, mark})
 		require.NoError(t, err)
-		config.IsReadInParts = isReadInParts
-		writer, mark := NewWriter(config, &types.Environment{}), types.NewText(ByteOrderMark)
-		var data []byte
-		for range 2 {
-			data, err = writer.AppendRow(data, []types.Datum{mark, mark})
-			require.NoError(t, err)
-		}
-		require.Equal(t, strings.ReplaceAll(expected, "@", ByteOrderMark), string(data))
 	}
+	require.Equal(t, strings.ReplaceAll("\\@\t@\n\\@\t@\n", "@", ByteOrderMark), string(data))
 }

@@ -20,8 +20,6 @@ type Writer struct {
 	// isSpecial marks the bytes that make a value need quotes or escapes.
 	isSpecial [256]bool
 	scratch   []byte
-	// hasWrittenLine is set after the header or the first row.
-	hasWrittenLine bool
 }
 
 // NewWriter returns a writer.
@@ -92,10 +90,9 @@ func (w *Writer) AppendTrailer(buffer []byte) []byte {
 // escapeValue quotes or escapes the value at buffer[start:] if it needs that.
 func (w *Writer) escapeValue(buffer []byte, start, columnIndex int, forceQuote bool) []byte {
 	config, value := w.config, buffer[start:]
-	// A reader would drop a byte order mark at the start of the data. Some clients do not decode the escape of the text
-	// format, since PostgreSQL never sends it.
-	mayStartData := columnIndex == 0 && (!w.hasWrittenLine || config.IsReadInParts || config.isCSV())
-	hasMark := mayStartData && bytes.HasPrefix(value, []byte(ByteOrderMark))
+	// A reader would drop a byte order mark at the start of the data, which is any row if a tool loads the output in parts.
+	// Other columns get no escape: some clients do not decode that of the text format, since PostgreSQL never sends it.
+	hasMark := columnIndex == 0 && bytes.HasPrefix(value, []byte(ByteOrderMark))
 	isAmbiguous := config.isCSV() && (string(value) == config.null || string(value) == endMarker && len(config.columns) == 1)
 	if !forceQuote && !hasMark && !isAmbiguous && !w.hasSpecial(value) {
 		return buffer
@@ -134,7 +131,7 @@ func (w *Writer) hasSpecial(value []byte) bool {
 
 // finishLine ends the line at buffer[start:] and converts it to the output encoding.
 func (w *Writer) finishLine(buffer []byte, start int) ([]byte, error) {
-	buffer, w.hasWrittenLine = append(buffer, '\n'), true
+	buffer = append(buffer, '\n')
 	if w.config.characterSet == nil {
 		return buffer, nil
 	}

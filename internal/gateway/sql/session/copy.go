@@ -89,7 +89,7 @@ func (p *portal) runCopyTo(prepared *preparedStatement, node *pg.CopyStmt) error
 	if err := p.startQuery(plan, false); err != nil {
 		return err
 	}
-	p.isFinal, config.IsReadInParts = true, p.isInDumpMode()
+	p.isFinal = true
 	p.client.BeginCopyOut(format, len(columns))
 	if err := p.sendCopyRows(copyformat.NewWriter(config, &p.context.Environment), format); err != nil {
 		return err
