@@ -1,7 +1,9 @@
-# Upgrade changes concat ws in check
+# The upgrade changed concat_ws in a CHECK
 
 - **Found by:** An independent tester of recent fixes (a model).
-- **Symptom:** a CHECK or default of d01c3c0 that calls `concat_ws` with a `char(n)` separator ending in a space changes its result, so stored rows can no longer be updated (23514), even before `admin upgrade`.
-- Cause: data/expr/polymorphic.go:29 casts the separator to text for all definitions, also legacy ones (`expr.LegacyRules`), against docs/operations.md: "An index, CHECK or default from before admin upgrade keeps its results". `concat_ws(' '::char, a, b)` loses its separator entirely. Indexes are safe, since `concat_ws` is not immutable. 0cb5dde passes.
-- **Open:** No fix was tried.
-- **Test:** `upgrade_changes_concat_ws_in_check.py` in testing/knownbugs, an expected failure.
+- **Symptom:** A `CHECK` or default of d01c3c0 that calls `concat_ws` with a padded `char(n)` separator changed its result, even before `admin upgrade`. Updates of stored rows gave 23514.
+- **Cause:** 2d53136 cast the separator to text, as PostgreSQL does, also in legacy definitions. Its other changes only turn errors into results or into other errors, or change details of errors.
+- **Fix:** The padding is one of the [legacy rules](bug-go-unicode-rules-differ-from-postgres.md). The manual's query recreates these definitions too.
+- **Rejected:** Keeping the padding only in the stored definition. The `CHECK` would then refuse a value that a statement computes with the same expression.
+- **Test:** `TestLegacyDefinitionKeepsPaddingOfSeparator` and `TestDocumentedQueryRecreatesAllLegacyDefinitions`.
+- **Cost:** A legacy definition with `concat_ws` [keeps the former results](bug-legacy-index-keeps-former-results.md) of all versioned functions, and any other one keeps that of `concat_ws`.

@@ -16,14 +16,17 @@ const (
 	legacyPower
 	// legacyTruncation is that of date_trunc with a zone name.
 	legacyTruncation
+	// legacySeparator is that of concat_ws, which keeps the padding of a char(n) separator.
+	legacySeparator
 
 	NoLegacyRules  LegacyRules = 0
-	AllLegacyRules             = legacyTruncation<<1 - 1
+	AllLegacyRules             = legacySeparator | (legacySeparator - 1)
 )
 
 var rulesByName = map[string]LegacyRules{
 	"lower": legacyLower, "upper": legacyUpper, "initcap": legacyInitcap, "~~*": legacyLike, "!~~*": legacyLike,
 	"~": legacyRegex, "!~": legacyRegex, "~*": legacyRegex, "!~*": legacyRegex, "^": legacyPower, "power": legacyPower, "pow": legacyPower,
+	"concat_ws": legacySeparator,
 }
 
 // FindRule returns the member of LegacyRules that can affect a call of a function or operator, if any.

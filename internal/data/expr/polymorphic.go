@@ -10,7 +10,7 @@ import (
 
 // newPolymorphicCall builds a call of a function that takes arguments of any type. It returns nil
 // if no such function has the name and the argument count.
-func newPolymorphicCall(name string, operands []Expr) (Expr, error) {
+func (l LegacyRules) newPolymorphicCall(name string, operands []Expr) (Expr, error) {
 	if len(operands) == 0 {
 		return nil, nil
 	}
@@ -26,6 +26,9 @@ func newPolymorphicCall(name string, operands []Expr) (Expr, error) {
 	case name == "concat":
 		return newConcat(name, append([]Expr{NewConstant(types.NewText(""), types.Text)}, operands...))
 	case name == "concat_ws" && len(operands) > 1 && canCastImplicitly(operands[0].Type(), types.Text):
+		if l&legacySeparator != 0 {
+			return newConcat(name, operands)
+		}
 		separator, err := NewCast(operands[0], types.Text, Implicit)
 		if err != nil {
 			return nil, err

@@ -73,7 +73,7 @@ func NewFunction(name string, arguments []Expr) (Expr, error) {
 
 // NewFunction is the package's NewFunction under the rules l.
 func (l LegacyRules) NewFunction(name string, arguments []Expr) (Expr, error) {
-	if call, err := newPolymorphicCall(name, arguments); call != nil || err != nil {
+	if call, err := l.newPolymorphicCall(name, arguments); call != nil || err != nil {
 		return call, err
 	}
 	if target, err := types.LookupName(name, nil); err == nil && len(arguments) == 1 {

@@ -115,7 +115,7 @@ func (v *FunctionVariants) FindContradiction(changed, others []*Table) *Table {
 }
 
 // versionedCallSubstrings has a part of each spelling of a versioned call. Other definitions need no parsing.
-var versionedCallSubstrings = []string{"lower", "upper", "initcap", "ilike", "~", "^", "pow", "date_trunc"}
+var versionedCallSubstrings = []string{"lower", "upper", "initcap", "ilike", "~", "^", "pow", "date_trunc", "concat_ws"}
 
 // findFunctionVariants reads the text of each definition, since the tree of an index lacks the calls that were folded.
 func (t *Table) findFunctionVariants() (variants FunctionVariants) {

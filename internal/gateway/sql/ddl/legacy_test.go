@@ -78,4 +78,20 @@ func TestDocumentedQueryRecreatesAllLegacyDefinitions(t *testing.T) {
 		client.Expect(`SELECT ascii(lower(U&'\A7CB'))`, "612")
 		client.MustRun(`DROP TABLE app."Users"`)
 	}
+	runAsLegacy(client, "CREATE TABLE labels (label text DEFAULT concat_ws(','::char(2), 'a', 'b'))")
+	client.MustRun(strings.ReplaceAll(client.MustRun(string(query)), "\n", ";"))
+	client.Expect("INSERT INTO labels DEFAULT VALUES RETURNING label", "a,b\nINSERT 0 1")
+}
+
+func TestLegacyDefinitionKeepsPaddingOfSeparator(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	const definition = `CREATE TABLE people (separator char(2) DEFAULT ',', name text DEFAULT concat_ws(','::char(2), 'a', 'b'),
+		CHECK (name = concat_ws(separator, 'a', 'b')))`
+	const insertion = "INSERT INTO people VALUES (DEFAULT, DEFAULT), (';', concat_ws(';'::char(2), 'a', 'b')) RETURNING name"
+	runAsLegacy(client, definition)
+	client.Expect(insertion, "a, b\na; b\nINSERT 0 2")
+	client.MustRun("DROP TABLE people")
+	client.MustRun(definition)
+	client.Expect(insertion, "a,b\na;b\nINSERT 0 2")
 }
