@@ -170,9 +170,23 @@ func (c *Cursor) GetVersion(space Space, key []byte, timestamp uint64) Version {
 	return c.getTargetVersion(key)
 }
 
+// GetBoundedVersion is GetVersion for a space with long runs of tombstones. If key is absent, GetVersion steps over
+// the tombstones of all later keys with the same first column. A bound prevents that, but slows every seek.
+func (c *Cursor) GetBoundedVersion(space Space, key []byte, timestamp uint64) Version {
+	if c.err != nil || encoding.GetPrefixLength(key) == len(key) {
+		return c.GetVersion(space, key, timestamp)
+	}
+	c.key = append(append(c.key[:0], key...), 0)
+	c.target = space.appendVersionKey(c.target[:0], key, timestamp)
+	c.lower, c.upper = append(c.lower[:0], c.target...), space.appendBound(c.upper[:0], c.key)
+	c.setBounds()
+	c.check(c.iterator.SeekPrefixGE(c.target))
+	return c.getTargetVersion(key)
+}
+
 // ScanKeyVersions visits the versions of key at or below timestamp, newest first.
 func (c *Cursor) ScanKeyVersions(space Space, key []byte, timestamp uint64, visit func(Version)) {
-	for version := c.GetVersion(space, key, timestamp); version.Value != nil; version = c.getTargetVersion(key) {
+	for version := c.GetBoundedVersion(space, key, timestamp); version.Value != nil; version = c.getTargetVersion(key) {
 		visit(version)
 		c.check(c.iterator.Next())
 	}

@@ -115,6 +115,9 @@ func TestScansMatchSortedVersions(t *testing.T) {
 			slices.Reverse(actual)
 		}
 		require.Equal(t, expected, actual, "[%x, %x) at %d, reverse %v", start, end, timestamp, reverse)
+		for _, key := range [][]byte{start, end, start} {
+			require.Equal(t, getExpected(string(key), timestamp), string(cursor.GetBoundedVersion(testSpace, key, timestamp).Value))
+		}
 		require.Equal(t, getExpected(string(start), timestamp), string(cursor.GetVersion(testSpace, start, timestamp).Value))
 		for _, key := range [][]byte{start, end} {
 			require.Equal(t, getExpected(string(key), lastTimestamp), string(cursor.GetNewestAscending(testSpace, key).Value))

@@ -193,7 +193,7 @@ func (o *Overlay) CollectFromDisk(table *Table, cursor *disk.Cursor, versions di
 		return true
 	})
 	for _, key := range revisitedKeys {
-		if version := cursor.GetVersion(space, key, uint64(o.Header.Sequence)); version.Value != nil {
+		if version := cursor.GetBoundedVersion(space, key, uint64(o.Header.Sequence)); version.Value != nil {
 			addWrite(version)
 		}
 	}

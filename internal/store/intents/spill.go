@@ -64,7 +64,7 @@ func (c *Command) findSpilled(writes []storepb.Write, visit func(writeIndex int,
 		}
 		// An ascending scan would step over the tombstones of all resolved intents.
 		cursor := c.versions.GetCursor()
-		if version := cursor.GetVersion(table.getSpace(spaceSpilledIntents), key, disk.MaxTimestamp); version.Value != nil {
+		if version := cursor.GetBoundedVersion(table.getSpace(spaceSpilledIntents), key, disk.MaxTimestamp); version.Value != nil {
 			ownerID, write := decodeSpilledIntent(version)
 			visit(index, intent{Write: storepb.Write{Kind: write.Kind}, owner: table.transactions[ownerID], sequence: uint32(version.Timestamp)})
 		}
