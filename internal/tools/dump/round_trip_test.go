@@ -196,9 +196,10 @@ func TestNamesInViewOfOtherSearchPathAreRestored(t *testing.T) {
 			'state[]'::regtype::text AS type_name, 'auditor'::regrole::text AS role_name,
 			count(*) FILTER (WHERE indrelid = ANY ('{orders,items}'::regclass[])) AS by_literal,
 			count(*) FILTER (WHERE indrelid = ANY (ARRAY['orders', 'items']::regclass[])) AS by_array,
-			count(*) FILTER (WHERE indrelid::regclass IN ('orders', 'items')) AS by_list FROM pg_index;
+			count(*) FILTER (WHERE indrelid::regclass IN ('orders', 'items')) AS by_list,
+			count(*) FILTER (WHERE name IN ('orders', 'items')) AS by_column FROM (SELECT indrelid, indrelid::regclass AS name FROM pg_index) indexes;
 		RESET search_path`)
-	const query, expected = "TABLE tenant.names", "t|tenant.orders_pkey|tenant.state[]|auditor|2|2|2"
+	const query, expected = "TABLE tenant.names", "t|tenant.orders_pkey|tenant.state[]|auditor|2|2|2|2"
 	postgresDSN := clustertest.StartPostgres(t).DSN
 	runPsql(t, postgresDSN, dumpAndRestore(t, dsn, "DROP SCHEMA tenant CASCADE; DROP TABLE orders; DROP ROLE auditor"))
 	sqltest.Connect(t, postgresDSN).Expect(query, expected)

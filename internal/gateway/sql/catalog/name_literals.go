@@ -76,19 +76,14 @@ func (c *Catalog) updateNameLiterals(node *pg.Node, dependencies []Dependency, s
 	if elementName != "regclass" && elementName != "regtype" {
 		return
 	}
-	stored := *c
-	stored.SearchPath = searchPath
 	updateName := func(text string) string {
-		if elementName == "regtype" {
-			return c.updateEnumName(text, &stored)
-		}
 		// Only a cast of one name follows a renamed relation.
-		if dependency := FindDependency(dependencies, text); dependency != nil && !isArray && node.GetTypeCast() != nil {
+		if dependency := FindDependency(dependencies, text); dependency != nil && typeName == "regclass" && node.GetTypeCast() != nil {
 			if entry := c.GetEntry(dependency.ID); entry != nil && entry.GetKind() != KindType {
 				return c.FormatVisibleName(entry, entry.GetName())
 			}
 		}
-		return c.updateRelationName(text, &stored)
+		return c.UpdateName(elementName, text, searchPath)
 	}
 	for _, literal := range literals {
 		if text := literal.GetSval(); isArray {
@@ -97,6 +92,19 @@ func (c *Catalog) updateNameLiterals(node *pg.Node, dependencies []Dependency, s
 			text.Sval = updateName(text.Sval)
 		}
 	}
+}
+
+// UpdateName returns the literal of an identifier type, such as regclass, that means in c what text does under searchPath.
+func (c *Catalog) UpdateName(typeName, text string, searchPath []string) string {
+	stored := *c
+	stored.SearchPath = searchPath
+	switch typeName {
+	case "regclass":
+		return c.updateRelationName(text, &stored)
+	case "regtype":
+		return c.updateEnumName(text, &stored)
+	}
+	return text
 }
 
 // updateRelationName returns the name in c of the relation or index that text names in stored, or else text.

@@ -268,49 +268,58 @@ func ConvertToName(value expr.Expr) expr.Expr {
 	return value
 }
 
-// IsComparedByName reports whether value is an identifier that was cast from an OID.
-func IsComparedByName(value expr.Expr) bool {
-	_, isIdentifier := value.(*identifier)
-	return isIdentifier && value.Type() == types.Text
-}
-
-// ConvertForLiterals returns value, if IsComparedByName, as the name that its object has in the search path of literals.
-func ConvertForLiterals(value expr.Expr) expr.Expr {
-	if !IsComparedByName(value) {
-		return value
+// GetNameType returns the type of value, if that is an identifier that was cast from an OID, or "".
+func GetNameType(value expr.Expr) string {
+	if id, isIdentifier := value.(*identifier); isIdentifier && id.Type() == types.Text {
+		return id.typeName
 	}
-	id := value.(*identifier)
-	name, _ := id.objects.forLiterals().NewCast(id.typeName, ConvertToOID(id)) // An OID is a valid operand.
-	return name
+	return ""
 }
 
-// ConvertForEquality returns values in the form that tests them for equality with subject. If that IsComparedByName, a
-// literal becomes the name that the session has for its object.
-func ConvertForEquality(subject expr.Expr, values ...expr.Expr) (_ []expr.Expr, err error) {
-	if !IsComparedByName(subject) || !slices.ContainsFunc(values, func(value expr.Expr) bool { return value.Type() == types.Unknown }) {
+// ConvertForLiterals converts name, which the session has for an object of an identifier type, to that in the search path of literals.
+func (o *Objects) ConvertForLiterals(typeName string, name expr.Expr) (expr.Expr, error) {
+	target := o.forLiterals()
+	if slices.Equal(o.catalog.SearchPath, target.catalog.SearchPath) {
+		return name, nil
+	}
+	return expr.NewStableCall("convert_"+typeName, types.Text, []types.Type{types.Text}, []expr.Expr{name}, func(values []types.Datum) (types.Datum, error) {
+		converted, _ := o.convertName(typeName, values[0], target)
+		return converted, nil
+	})
+}
+
+// ConvertForEquality returns values in the form that tests them for equality with the name that the session has for an object
+// of an identifier type. A literal that names no object matches nothing.
+func (o *Objects) ConvertForEquality(typeName string, values []expr.Expr) (_ []expr.Expr, err error) {
+	if !slices.ContainsFunc(values, func(value expr.Expr) bool { return value.Type() == types.Unknown }) {
 		return values, nil
 	}
-	id := subject.(*identifier)
+	normalizeName := func(values []types.Datum) (types.Datum, error) {
+		name, isFound := o.forLiterals().convertName(typeName, values[0], o)
+		if !isFound {
+			if _, isVisible := o.convertName(typeName, name, o); isVisible {
+				return types.NewText(""), nil
+			}
+		}
+		return name, nil
+	}
 	converted := make([]expr.Expr, len(values))
 	for i := 0; i < len(values) && err == nil; i++ {
 		if converted[i] = ConvertToName(values[i]); values[i].Type() == types.Unknown {
-			converted[i], err = expr.NewStableCall("normalize_"+id.typeName, types.Text, []types.Type{types.Text}, values[i:i+1], id.normalizeName)
+			converted[i], err = expr.NewStableCall("normalize_"+typeName, types.Text, []types.Type{types.Text}, values[i:i+1], normalizeName)
 		}
 	}
 	return converted, err
 }
 
-// normalizeName converts a literal for ConvertForEquality. That of a missing object matches nothing.
-func (id *identifier) normalizeName(values []types.Datum) (types.Datum, error) {
-	literal := values[0]
+// convertName returns the name in target of the object that has name in o, or else name itself.
+func (o *Objects) convertName(typeName string, name types.Datum, target *Objects) (_ types.Datum, isFound bool) {
 	// An optional lookup cannot fail.
-	if oid, _ := id.objects.forLiterals().lookUpOID(id.typeName, literal, true); !oid.IsNull() {
-		return types.NewText(cmp.Or(identifierTypes[id.typeName].findName(id.objects, oid.Int()), literal.Text())), nil
+	oid, _ := o.lookUpOID(typeName, name, true)
+	if oid.IsNull() {
+		return name, false
 	}
-	if oid, _ := id.objects.lookUpOID(id.typeName, literal, true); !oid.IsNull() {
-		return types.NewText(""), nil
-	}
-	return literal, nil
+	return types.NewText(cmp.Or(identifierTypes[typeName].findName(target, oid.Int()), name.Text())), true
 }
 
 // ConvertForComparison returns value in the form that compares with other.
@@ -318,10 +327,7 @@ func ConvertForComparison(value, other expr.Expr) expr.Expr {
 	if id, isIdentifier := value.(*identifier); isIdentifier && strings.HasPrefix(id.typeName, "regproc") && other.Type().IsText() {
 		return ConvertToName(value) // The catalogs give functions by name.
 	}
-	if other.Type() == types.Unknown {
-		return ConvertForLiterals(value)
-	}
-	if other.Type().IsText() {
+	if other.Type().IsText() || other.Type() == types.Unknown {
 		return value
 	}
 	return ConvertToOID(value)

@@ -29,4 +29,7 @@ func TestComparedNameInViewIgnoresSearchPathOfReader(t *testing.T) {
 		'orders' = indrelid::regclass AS b, indrelid::regclass IS NOT DISTINCT FROM 'orders' AS c, indrelid::regclass = ANY ('{orders}') AS d,
 		CASE indrelid::regclass WHEN 'missing' THEN false WHEN 'orders' THEN true END AS e, indrelid::regclass LIKE 'ord%' AS f FROM pg_index`)
 	client.Expect("SET search_path = ''; TABLE public.matches", "SET\nt|t|t|t|t|t")
+	client.MustRun(`RESET search_path; CREATE VIEW column_matches AS SELECT name = 'orders' AS a, 'orders' = name AS b, name = ANY ('{orders}') AS c,
+		CASE name WHEN 'orders' THEN true END AS d, name LIKE 'ord%' AS e FROM (SELECT indrelid::regclass AS name FROM pg_index) indexes`)
+	client.Expect("SET search_path = ''; TABLE public.column_matches", "SET\nt|t|t|t|t")
 }

@@ -80,7 +80,8 @@ type binder struct {
 	// columnTypes has the only enums that an expression can name if there is no catalog.
 	columnTypes []types.Type
 	// systemObjects is nil unless the statement uses the system catalogs.
-	systemObjects *pgcatalog.Objects
+	systemObjects   *pgcatalog.Objects
+	identifierNames identifierNames
 
 	queryCount, expressionCount, totalHeight int
 	// viewDepth sums the heights of the views that are being bound, each inside the last.

@@ -83,8 +83,9 @@ func (b *binder) getCollation(values ...expr.Expr) (common collation) {
 	return common
 }
 
-// inheritCollation gives column the collation of the values that it holds.
+// inheritCollation gives column the collation, and the identifier type, of the values that it holds.
 func (b *binder) inheritCollation(column *expr.Column, values ...expr.Expr) {
+	b.inheritIdentifierType(column, values...)
 	if b.getCollation(values...).isASCII() {
 		b.asciiSlots.Add(column.Slot)
 	}

@@ -8,7 +8,6 @@ import (
 
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
-	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
 
@@ -196,7 +195,7 @@ func (b *binder) bindCase(s *scope, node *pg.CaseExpr) (expr.Expr, error) {
 		if err != nil {
 			return nil, err
 		}
-		converted, err := pgcatalog.ConvertForEquality(operand, condition)
+		converted, err := b.convertForEquality(operand, []expr.Expr{condition}, branch.Expr)
 		if err != nil {
 			return nil, err
 		}

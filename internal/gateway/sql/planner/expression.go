@@ -232,7 +232,7 @@ func (b *binder) bindCast(s *scope, node *pg.TypeCast) (expr.Expr, error) {
 		return nil, err
 	}
 	if target.IsText() {
-		return expr.NewCast(pgcatalog.ConvertToName(operand), target, expr.Explicit)
+		return b.castToText(operand, target)
 	}
 	return expr.NewCast(pgcatalog.ConvertToOID(operand), target, expr.Explicit)
 }

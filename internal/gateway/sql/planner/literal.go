@@ -11,7 +11,6 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
-	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/setfunction"
 )
 
@@ -198,7 +197,7 @@ func (b *binder) bindListLiteral(s *scope, left expr.Expr, items []*pg.Node) exp
 	index, kind := b.findList(items)
 	switch leftType := left.Type().Base(); {
 	case s.keepsLiterals || b.keepsLiterals || leftType == types.Unknown || leftType.IsArray || leftType == types.OID:
-	case pgcatalog.IsComparedByName(left):
+	case b.getIdentifierType(left) != "":
 	case kind == parser.IntegerListLiteral && (leftType.IsInteger() || leftType == types.Numeric):
 		return b.addLiteralParameter(LiteralParameter{LiteralIndex: index}, types.Int8.Array())
 	case kind == parser.StringListLiteral:

@@ -47,8 +47,8 @@ func (b *binder) bindOperation(s *scope, node *pg.A_Expr) (expr.Expr, error) {
 		if b.operandCollation.isASCII() && strings.HasSuffix(name, "~~*") {
 			return nil, sqlerror.NewUnsupported(`ILIKE with ANY or ALL under collation "C"`)
 		}
-		if operands[1].Type() == types.Unknown {
-			operands[0] = pgcatalog.ConvertForLiterals(operands[0])
+		if operands[0], err = b.convertForLiteral(operands[0], operands[1]); err != nil {
+			return nil, err
 		}
 		return b.legacyRules.NewQuantified(name, node.Kind == pg.A_Expr_Kind_AEXPR_OP_ALL, operands[0], operands[1])
 	}
@@ -67,8 +67,8 @@ func (b *binder) bindOperation(s *scope, node *pg.A_Expr) (expr.Expr, error) {
 		return nil, err
 	}
 	if (name == "=" || name == "<>") && len(left)+len(right) == 2 && left[0] != nil {
-		if right, err = pgcatalog.ConvertForEquality(left[0], right...); err == nil {
-			left, err = pgcatalog.ConvertForEquality(right[0], left...)
+		if right, err = b.convertForEquality(left[0], right, node.Rexpr); err == nil {
+			left, err = b.convertForEquality(right[0], left, node.Lexpr)
 		}
 		if err != nil {
 			return nil, err
@@ -83,6 +83,12 @@ func (b *binder) bindOperation(s *scope, node *pg.A_Expr) (expr.Expr, error) {
 	if name == "||" {
 		left[0], right[0] = pgcatalog.ConvertToName(left[0]), pgcatalog.ConvertToName(right[0])
 	} else if left[0] != nil {
+		if left[0], err = b.convertForLiteral(left[0], right[0]); err == nil {
+			right[0], err = b.convertForLiteral(right[0], left[0])
+		}
+		if err != nil {
+			return nil, err
+		}
 		left[0], right[0] = pgcatalog.ConvertForComparison(left[0], right[0]), pgcatalog.ConvertForComparison(right[0], left[0])
 	}
 	return b.newOperation(name, left, right)
@@ -208,7 +214,7 @@ func (b *binder) bindInList(s *scope, node *pg.A_Expr, operator string) (expr.Ex
 		}
 		values, err := b.bindExpressions(s, items)
 		if err == nil {
-			values, err = pgcatalog.ConvertForEquality(left[0], values...)
+			values, err = b.convertForEquality(left[0], values, items...)
 		}
 		if err != nil {
 			return nil, err

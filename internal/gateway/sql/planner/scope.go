@@ -290,7 +290,8 @@ func (b *binder) expandStar(s *scope, node *pg.ColumnRef) ([]target, error) {
 // assignSlot returns value as a slot that the level of s writes. A slot from elsewhere is copied,
 // so that an outer join around the level sets the result to NULL.
 func (b *binder) assignSlot(s *scope, name string, value expr.Expr) (*expr.Column, error) {
-	if column, ok := value.(*expr.Column); ok && s.ownSlots.Has(column.Slot) && b.getCollation(value).isASCII() == b.asciiSlots.Has(column.Slot) {
+	if column, ok := value.(*expr.Column); ok && s.ownSlots.Has(column.Slot) && b.getCollation(value).isASCII() == b.asciiSlots.Has(column.Slot) &&
+		!b.identifierNames.isText[value] {
 		return column, nil
 	}
 	original := value

@@ -38,6 +38,8 @@ type storedText struct {
 	starTargets map[*pg.ColumnRef][]*pg.Node
 	// dependentKeys has the results of recordDependentKeys, and is nil like starTargets.
 	dependentKeys map[*pg.SelectStmt][]*pg.Node
+	// comparedNames has the identifier type of each literal that convertForEquality has recorded, and is nil like starTargets.
+	comparedNames map[*pg.String]string
 }
 
 // getSessionCatalog returns the catalog by which catalog functions look up and format names while a statement runs.
@@ -151,7 +153,7 @@ func (b *binder) inspectView(view *catalog.Object, query *pg.Node) error {
 	b.catalog.SearchPath = view.View.SearchPath
 	b.stored = &storedText{dependencies: view.Dependencies, isInspected: true, starTargets: map[*pg.ColumnRef][]*pg.Node{}}
 	b.hasLegacySyntax = !view.View.IsRevised
-	b.stored.dependentKeys = map[*pg.SelectStmt][]*pg.Node{}
+	b.stored.dependentKeys, b.stored.comparedNames = map[*pg.SelectStmt][]*pg.Node{}, map[*pg.String]string{}
 	_, err := b.bindResolvedSelect(newScope(nil), query.GetSelectStmt())
 	return err
 }

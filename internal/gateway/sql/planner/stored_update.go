@@ -3,6 +3,7 @@ package planner
 import (
 	"regexp"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
@@ -88,7 +89,7 @@ func updateView(schema *catalog.Catalog, view *catalog.Object, groupsDependentCo
 		entry := schema.GetEntry(dependency.ID)
 		return entry != nil && !slices.EqualFunc(dependency.ColumnNames, catalog.ListColumnNames(entry), func(a, b string) bool { return (a == "") == (b == "") })
 	})
-	if !hasOtherColumns && !clockWordPattern.MatchString(text) {
+	if !hasOtherColumns && !clockWordPattern.MatchString(text) && !mayCompareOtherNames(schema, view) {
 		return text
 	}
 	root, err := parser.ParseQuery(text)
@@ -108,6 +109,9 @@ func updateView(schema *catalog.Catalog, view *catalog.Object, groupsDependentCo
 			return text
 		}
 	}
+	for literal, typeName := range b.stored.comparedNames {
+		literal.Sval = schema.UpdateName(typeName, literal.Sval, view.View.SearchPath)
+	}
 	b.assignedTypes.castClockLiterals(root)
 	if hasOtherColumns {
 		b.stored.replaceStars(root)
@@ -122,6 +126,17 @@ func updateView(schema *catalog.Catalog, view *catalog.Object, groupsDependentCo
 		return updated
 	}
 	return text
+}
+
+// mayCompareOtherNames reports whether view may compare a regclass or a regtype with a literal that means something else in schema.
+func mayCompareOtherNames(schema *catalog.Catalog, view *catalog.Object) bool {
+	text := view.View.Query
+	isView := func(dependency catalog.Dependency) bool {
+		object := schema.GetObject(dependency.ID)
+		return object != nil && object.Kind == catalog.KindView
+	}
+	return !slices.Equal(view.View.SearchPath, schema.SearchPath) && strings.Contains(text, "'") &&
+		(strings.Contains(text, "regclass") || strings.Contains(text, "regtype") || slices.ContainsFunc(view.Dependencies, isView))
 }
 
 // recordStar records references to the columns of sources, for which star stands, unless one of them has no unique name.

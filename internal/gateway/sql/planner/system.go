@@ -59,7 +59,12 @@ func (b *binder) bindSystemCall(s *scope, nodes []*pg.Node, newCall func(*pgcata
 	if err != nil {
 		return nil, err
 	}
+	return newCall(b.getSystemObjects(), arguments)
+}
+
+// getSystemObjects returns the objects for the catalog functions in the text that is being bound.
+func (b *binder) getSystemObjects() *pgcatalog.Objects {
 	b.systemObjects = pgcatalog.GetObjects(b.getSessionCatalog())
 	b.systemObjects.IsInStoredText, b.systemObjects.LiteralCatalog = b.stored != nil, b.catalog
-	return newCall(b.systemObjects, arguments)
+	return b.systemObjects
 }
