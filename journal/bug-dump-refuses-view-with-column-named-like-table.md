@@ -1,7 +1,8 @@
-# Dump refuses view with column named like table
+# A dump refused a view with a column named like a table
 
-- **Found by:** An independent tester of recent fixes (a model).
-- **Symptom:** `ordex dump` of the whole cluster fails with a false "reads the whole row" if a view has a join with an alias, and a column or output name equal to the name of a joined table that later got a column.
-- Cause: `readsWholeRow` (catalog/view_query.go:202) takes every unqualified reference that equals the table's name for its whole row, unless that same table has such a column. It ignores columns of other tables, column aliases of the join, output names in ORDER BY, and that the join's alias hides the table outside ON.
-- **Open:** No fix was tried.
-- **Test:** `dump_refuses_view_with_column_named_like_table.py` in testing/knownbugs, an expected failure.
+- **Found by:** An independent tester of [the fix for whole rows](bug-dump-changes-whole-row-inside-aliased-join.md) (a model).
+- **Symptom:** The dump of the whole cluster failed with a false "reads the whole row" if a view had a join with an alias, and a column with the name of a joined table that later got a column. No release had the bug.
+- **Cause:** Whole-row references were found from the syntax alone, which cannot tell a table from a column, an output name or the alias of the join.
+- **Fix:** The binder reports the relations whose whole row a view reads.
+- **Test:** `TestViewWithNameOfJoinedTableAsColumnIsRestored` in `tools/dump`.
+- **Cost:** None. Such a view was bound already.

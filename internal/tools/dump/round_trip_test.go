@@ -302,6 +302,33 @@ func TestDumpNamesViewThatWouldReadAnotherRow(t *testing.T) {
 	}
 }
 
+func TestViewWithNameOfJoinedTableAsColumnIsRestored(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	client := sqltest.Connect(t, dsn)
+	client.MustRun(`CREATE TABLE category (category_id int PRIMARY KEY, label text); INSERT INTO category VALUES (1, 'first');
+		CREATE TABLE products (category_id int, category text); INSERT INTO products VALUES (1, 'toys');
+		CREATE TABLE orders (category_id int); INSERT INTO orders VALUES (1)`)
+	queries := []string{
+		"SELECT a, category FROM (products JOIN category USING (category_id)) j (a)",
+		"SELECT * FROM (products JOIN category ON category = 'toys') j (a, b, c, d)",
+		"SELECT a, label AS category FROM (orders JOIN category USING (category_id)) j (a) ORDER BY category",
+		"SELECT category FROM (category JOIN orders USING (category_id)) j (category)",
+		"SELECT to_jsonb(category) FROM (category JOIN orders USING (category_id)) category",
+		"SELECT category FROM (products JOIN category USING (category_id)) j WHERE EXISTS (SELECT * FROM orders)",
+		"SELECT a, (SELECT to_jsonb(c) FROM category c) FROM (category c JOIN orders USING (category_id)) j (a)",
+	}
+	var reads string
+	for index, query := range queries {
+		client.MustRun(fmt.Sprintf("CREATE VIEW listing_%d AS %s", index, query))
+		reads += fmt.Sprintf("TABLE listing_%d;", index)
+	}
+	client.MustRun("ALTER TABLE category ADD rank int")
+	expected := client.MustRun(reads)
+	dumpAndRestore(t, dsn, "DROP TABLE category, products, orders CASCADE")
+	client.Expect(reads, expected)
+}
+
 func TestObsoleteDumpClientIsRefused(t *testing.T) {
 	t.Parallel()
 	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])

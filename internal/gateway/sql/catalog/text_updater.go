@@ -10,13 +10,15 @@ type TextUpdater struct {
 	UpdateDefault func(column *Column) string
 	UpdateCheck   func(table *Table, expression string) string
 	// groupsDependentColumns adds to each GROUP BY the columns that only a primary key in it determines.
-	UpdateView func(schema *Catalog, view *Object, groupsDependentColumns bool) string
+	// wholeRowIndexes refers to ListRelationReferences of text, and has the relations whose row is used as one value. It is
+	// complete only if a relation has gained or lost a column.
+	UpdateView func(schema *Catalog, view *Object, groupsDependentColumns bool) (text string, wholeRowIndexes []int)
 }
 
 var textUpdater = TextUpdater{
 	UpdateDefault: func(column *Column) string { return column.Default },
 	UpdateCheck:   func(_ *Table, expression string) string { return expression },
-	UpdateView:    func(_ *Catalog, view *Object, _ bool) string { return view.View.Query },
+	UpdateView:    func(_ *Catalog, view *Object, _ bool) (string, []int) { return view.View.Query, nil },
 }
 
 // RegisterTextUpdater makes all formatted definitions use updater. It may be called only during initialization.

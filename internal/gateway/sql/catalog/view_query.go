@@ -34,7 +34,7 @@ func (c *Catalog) FormatViewQuery(view *Object) (string, error) {
 }
 
 func (c *Catalog) updateViewQuery(view *Object, groupsDependentColumns bool) (query *pg.Node, updater viewUpdater, err error) {
-	text := textUpdater.UpdateView(c, view, groupsDependentColumns)
+	text, wholeRowIndexes := textUpdater.UpdateView(c, view, groupsDependentColumns)
 	query, err = parser.ParseQuery(text)
 	if err != nil {
 		return nil, updater, err
@@ -44,7 +44,10 @@ func (c *Catalog) updateViewQuery(view *Object, groupsDependentColumns bool) (qu
 		c.updateNameLiterals(node, view.Dependencies, view.View.SearchPath)
 		return true
 	})
-	updater = viewUpdater{Catalog: c, view: view, text: text}
+	updater = viewUpdater{Catalog: c, view: view, text: text, isReadWhole: map[*pg.RangeVar]bool{}}
+	for index, relation := range ListRelationReferences(query) {
+		updater.isReadWhole[relation] = slices.Contains(wholeRowIndexes, index)
+	}
 	// Each query precedes those inside it, whose FROM items it thus sees unchanged.
 	for _, query := range listMessages[*pg.SelectStmt](query) {
 		for _, item := range listFromItems(query.FromClause, false) {
@@ -53,6 +56,9 @@ func (c *Catalog) updateViewQuery(view *Object, groupsDependentColumns bool) (qu
 	}
 	return query, updater, nil
 }
+
+// ListRelationReferences returns the names of relations in query, in an order that formatting and parsing it preserves.
+func ListRelationReferences(query *pg.Node) []*pg.RangeVar { return listMessages[*pg.RangeVar](query) }
 
 func listMessages[T proto.Message](root proto.Message) (matches []T) {
 	syntaxtree.WalkMessages(root, func(message proto.Message) {
@@ -104,6 +110,8 @@ type viewUpdater struct {
 	view          *Object
 	text          string
 	lastNameIndex int
+	// isReadWhole has the relations whose row the query uses as one value.
+	isReadWhole map[*pg.RangeVar]bool
 	// hasWrappedRelation reports that a subquery has replaced a relation.
 	hasWrappedRelation bool
 	// changedRowName is that of such a relation whose whole row the query reads, or "".
@@ -181,7 +189,7 @@ func (u *viewUpdater) updateRelation(query *pg.SelectStmt, item fromItem) {
 	if hasOtherColumns && !expandStars(query, item, columns) {
 		// A subquery is the last resort, since it has neither the table's primary key nor its whole row.
 		relation.Alias, u.hasWrappedRelation = nil, true
-		if readsWholeRow(query, alias.Aliasname, columns) {
+		if u.isReadWhole[relation] {
 			u.changedRowName = alias.Aliasname
 		}
 		projection := &pg.SelectStmt{FromClause: []*pg.Node{{Node: item.Node.Node}}, Op: pg.SetOperation_SETOP_NONE, LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT}
@@ -196,21 +204,6 @@ func (u *viewUpdater) updateRelation(query *pg.SelectStmt, item fromItem) {
 	if alias.Aliasname == relation.Relname && len(alias.Colnames) == 0 {
 		relation.Alias = nil
 	}
-}
-
-// readsWholeRow reports whether query uses the FROM item with the name as one value. A select list expands name.* instead.
-func readsWholeRow(query *pg.SelectStmt, name string, columns []columnMapping) bool {
-	isExpanded := map[*pg.ColumnRef]bool{}
-	for _, target := range listMessages[*pg.ResTarget](query) {
-		isExpanded[target.Val.GetColumnRef()] = true
-	}
-	isColumn := slices.ContainsFunc(columns, func(column columnMapping) bool { return column.recorded == name })
-	shadowed := listShadowedReferences(query, name)
-	return slices.ContainsFunc(listMessages[*pg.ColumnRef](query), func(reference *pg.ColumnRef) bool {
-		parts := listNameParts(reference)
-		return shadowed[reference].Node == nil &&
-			(!isColumn && slices.Equal(parts, []string{name}) || !isExpanded[reference] && slices.Equal(parts, []string{name, ""}))
-	})
 }
 
 // listColumnAliases gives columns their recorded names, and hides each added one that could capture a name of the query.

@@ -79,6 +79,8 @@ type source struct {
 	columns []target
 	// rowColumns has the current columns of a table or a view, which make up its whole row under any aliases.
 	rowColumns []target
+	// relation names that table or view.
+	relation *pg.RangeVar
 	// needsQualifier hides the columns behind those of a join that the item is part of.
 	needsQualifier bool
 	table          *logical.Table

@@ -40,6 +40,8 @@ type storedText struct {
 	dependentKeys map[*pg.SelectStmt][]*pg.Node
 	// comparedNames has the identifier type of each literal that convertForEquality has recorded, and is nil like starTargets.
 	comparedNames map[*pg.String]string
+	// isReadWhole has the relations whose row is used as one value, and is nil like starTargets.
+	isReadWhole map[*pg.RangeVar]bool
 }
 
 // getSessionCatalog returns the catalog by which catalog functions look up and format names while a statement runs.
@@ -127,7 +129,7 @@ func (b *binder) bindUserRelation(s *scope, node *pg.RangeVar) (item *source, er
 	if node.Alias == nil {
 		item.name, item.schemaName = node.Relname, cmp.Or(node.Schemaname, entry.GetProperties().GetSchemaName())
 	}
-	item.rowColumns = slices.Clone(item.columns)
+	item.rowColumns, item.relation = slices.Clone(item.columns), node
 	if dependency != nil {
 		item.columns = selectRecordedColumns(item.columns, entry, dependency.ColumnNames)
 	}
@@ -152,7 +154,7 @@ func (b *binder) inspectView(view *catalog.Object, query *pg.Node) error {
 	b.catalog = new(*b.catalog)
 	b.catalog.SearchPath = view.View.SearchPath
 	b.stored = &storedText{dependencies: view.Dependencies, isInspected: true, starTargets: map[*pg.ColumnRef][]*pg.Node{}}
-	b.hasLegacySyntax = !view.View.IsRevised
+	b.hasLegacySyntax, b.stored.isReadWhole = !view.View.IsRevised, map[*pg.RangeVar]bool{}
 	b.stored.dependentKeys, b.stored.comparedNames = map[*pg.SelectStmt][]*pg.Node{}, map[*pg.String]string{}
 	_, err := b.bindResolvedSelect(newScope(nil), query.GetSelectStmt())
 	return err

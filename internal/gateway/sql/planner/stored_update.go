@@ -83,30 +83,30 @@ func UpdateCheck(table *catalog.Table, expression string) string {
 }
 
 // updateView also expands each * over a join, a subquery or a function, if a relation has gained or lost a column.
-func updateView(schema *catalog.Catalog, view *catalog.Object, groupsDependentColumns bool) string {
-	text := view.View.Query
+func updateView(schema *catalog.Catalog, view *catalog.Object, groupsDependentColumns bool) (text string, wholeRowIndexes []int) {
+	text = view.View.Query
 	hasOtherColumns := slices.ContainsFunc(view.Dependencies, func(dependency catalog.Dependency) bool {
 		entry := schema.GetEntry(dependency.ID)
 		return entry != nil && !slices.EqualFunc(dependency.ColumnNames, catalog.ListColumnNames(entry), func(a, b string) bool { return (a == "") == (b == "") })
 	})
 	if !hasOtherColumns && !clockWordPattern.MatchString(text) && !mayCompareOtherNames(schema, view) {
-		return text
+		return text, nil
 	}
 	root, err := parser.ParseQuery(text)
 	if err != nil {
-		return text
+		return text, nil
 	}
 	b := newBinder(schema, Options{})
 	b.trackLiterals(root)
 	if b.inspectView(view, root) != nil {
-		return text
+		return text, nil
 	}
 	if b.assignedTypes.splitClockComparisons(root) {
 		b.updateRepetitions()
 		b = newBinder(schema, Options{})
 		b.trackLiterals(root)
 		if b.inspectView(view, root) != nil {
-			return text
+			return text, nil
 		}
 	}
 	for literal, typeName := range b.stored.comparedNames {
@@ -123,9 +123,14 @@ func updateView(schema *catalog.Catalog, view *catalog.Object, groupsDependentCo
 	}
 	b.updateRepetitions()
 	if updated, err := parser.FormatQuery(root); err == nil {
-		return updated
+		for index, relation := range catalog.ListRelationReferences(root) {
+			if b.stored.isReadWhole[relation] {
+				wholeRowIndexes = append(wholeRowIndexes, index)
+			}
+		}
+		return updated, wholeRowIndexes
 	}
-	return text
+	return text, nil
 }
 
 // mayCompareOtherNames reports whether view may compare a regclass or a regtype with a literal that means something else in schema.

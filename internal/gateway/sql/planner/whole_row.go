@@ -54,6 +54,9 @@ func (s *scope) findWholeRow(node *pg.Node) *source {
 func (s *source) isScalar() bool { return s.isFunction && len(s.columns) == 1 }
 
 func (b *binder) convertRowToJSON(item *source) (expr.Expr, error) {
+	if b.stored != nil && b.stored.isReadWhole != nil {
+		b.stored.isReadWhole[item.relation] = true
+	}
 	var operands []expr.Expr
 	columns := item.rowColumns
 	if columns == nil {
