@@ -1,7 +1,9 @@
-# Own type change gives 40001
+# A transaction's own change of a type gave 40001
 
-- **Found by:** An independent tester of recent fixes (a model).
-- **Symptom:** with no other session, a transaction that prepares a statement, changes the type of its parameter's column and executes it again always gets 40001.
-- Cause: session/prepared.go:199 now takes any change of the committed catalog's version for a concurrent one. The transaction's own DDL evidently advances it too (probably by its nameless staging entry; not traced). Also after `ALTER ... TYPE bigint` or `text`, after `DROP TABLE; CREATE TABLE`, and with Parse and Describe in place of PREPARE. PostgreSQL accepts all of them.
-- **Open:** No fix was tried.
-- **Test:** `own_type_change_gives_40001.py` in testing/knownbugs, an expected failure.
+- **Found by:** An independent tester of [the fix for parameters](bug-write-after-own-schema-change-stores-old-parameter-type.md) (a model).
+- **Symptom:** A transaction that prepared a statement, changed the type of a parameter's column and executed it again got 40001 in every attempt. d01c3c0 gave 0A000.
+- **Cause:** Any new version of the committed catalog counted as a concurrent change, but the transaction's own staging table advances that version too.
+- **Fix:** A change counts as concurrent only if the committed catalogs differ in a name, in the visible columns of a table, or in a view, enum, schema or role.
+- **Test:** `testParameterAfterOwnTypeChange` in `sql/transaction`.
+- **Cost:** A transaction that prepares statements with parameters under different versions of the catalog makes one pass over the entries for each such version.
+- **Rejected:** Blaming the transaction whenever it has changed a table of the statement. Another one may have changed a second table, or the same one earlier.

@@ -5,4 +5,4 @@
 - **Cause:** That fix blamed a change of types on the transaction itself whenever it had changed the schema.
 - **Fix:** It blames another transaction whenever the committed catalog has changed since the statement was prepared.
 - **Test:** `testDescribedParameterOfOldType` in `sql/transaction`.
-- **Cost:** A transaction that changes a parameter's type itself can get 40001 if any other schema change commits between its Parse and its Execute.
+- **Cost:** A transaction that changes a parameter's type itself can get 40001 if another changes [a name or a type](bug-own-type-change-gives-40001.md) between its Parse and its Execute.

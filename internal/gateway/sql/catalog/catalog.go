@@ -143,6 +143,31 @@ func (c *contents) remove(id uint32) {
 // HasSameContents reports whether other differs from c at most in its search path.
 func (c *Catalog) HasSameContents(other *Catalog) bool { return c.contents == other.contents }
 
+// HasSameTypes reports whether each name has the same types in other as in c. It may be false after any change of an object.
+func (c *Catalog) HasSameTypes(other *Catalog) bool {
+	return c.HasSameContents(other) || c.hasTypesOf(other) && other.hasTypesOf(c)
+}
+
+func (c *Catalog) hasTypesOf(other *Catalog) bool {
+	for id, expected := range other.byID {
+		if actual := c.byID[id]; actual != expected && (actual == nil || !haveSameTypes(actual, expected)) {
+			return false
+		}
+	}
+	return true
+}
+
+// haveSameTypes compares two versions of an entry.
+func haveSameTypes(left, right Entry) bool {
+	if left.GetKey() != right.GetKey() || left.GetKind() != KindTable && left.GetKind() != KindSequence {
+		return left.GetVersion() == right.GetVersion()
+	}
+	listVisible := func(entry Entry) []Column {
+		return slices.DeleteFunc(slices.Clone(GetColumns(entry)), func(column Column) bool { return column.Hidden })
+	}
+	return slices.EqualFunc(listVisible(left), listVisible(right), func(a, b Column) bool { return a.Name == b.Name && a.Type.IsVersionOf(b.Type) })
+}
+
 // GetEntry returns the table or object with the given ID, or nil.
 func (c *Catalog) GetEntry(id uint32) Entry { return cmp.Or(c.byID[id], c.columnSequences[id]) }
 

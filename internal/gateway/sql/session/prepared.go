@@ -53,8 +53,8 @@ type preparedStatement struct {
 	isWriting       bool
 	isMutation      bool
 	parameterTypes  []types.Type
-	// parameterTypes were inferred by the transaction with transactionNumber, under the committed catalog with catalogVersion.
-	transactionNumber, catalogVersion uint64
+	// parameterTypes were inferred by the transaction with transactionNumber, whose CountTypeChanges was typeChangeCount.
+	transactionNumber, typeChangeCount uint64
 	// hasHiddenTypes reports that the client has not seen them.
 	hasHiddenTypes bool
 	// columns is nil if the statement returns no rows.
@@ -152,7 +152,9 @@ func (s *statementSet) describe(prepared *preparedStatement) (err error) {
 		}
 		prepared.describedPlanID, prepared.isWriting, prepared.isMutation = plan.Compiled.id, isWriting(plan), plan.Mutation != nil
 		prepared.parameterTypes = plan.ParameterTypes
-		prepared.transactionNumber, prepared.catalogVersion = s.transaction.GetNumber(), s.getCommittedVersion()
+		if len(plan.ParameterTypes) > 0 {
+			prepared.transactionNumber, prepared.typeChangeCount = s.transaction.GetNumber(), s.transaction.CountTypeChanges()
+		}
 		prepared.columns = getResultColumns(plan.Statement)
 	}
 	if !prepared.isQuery {
@@ -196,7 +198,7 @@ func (s *statementSet) getPlan(prepared *preparedStatement, memory expr.Memory) 
 	keepsParameterTypes := slices.EqualFunc(plan.ParameterTypes, prepared.parameterTypes, types.Type.IsVersionOf)
 	// PostgreSQL would have kept another transaction from changing them until this one ends. A value of the old type would
 	// miss both the USING expression and the input function of the new type.
-	if !keepsParameterTypes && prepared.transactionNumber == s.transaction.GetNumber() && prepared.catalogVersion != s.getCommittedVersion() {
+	if !keepsParameterTypes && prepared.transactionNumber == s.transaction.GetNumber() && prepared.typeChangeCount != s.transaction.CountTypeChanges() {
 		if !prepared.hasHiddenTypes {
 			return nil, errParameterTypesChanged
 		}
@@ -217,11 +219,6 @@ func (s *statementSet) getPlan(prepared *preparedStatement, memory expr.Memory) 
 	}
 	prepared.describedPlanID, prepared.parameterTypes = plan.Compiled.id, plan.ParameterTypes
 	return plan, nil
-}
-
-// getCommittedVersion returns the version of the snapshot's catalog, without the transaction's own changes.
-func (s *statementSet) getCommittedVersion() uint64 {
-	return s.transaction.GetReader().Snapshot().Catalog.Version
 }
 
 func haveSameTypes(left, right []planner.ResultColumn) bool {

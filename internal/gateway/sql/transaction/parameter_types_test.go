@@ -23,6 +23,7 @@ func TestParametersBesideTypeChange(t *testing.T) {
 		"a binary value gives 40001":           testBinaryParameterOfOldType,
 		"a described statement gives 40001":    testDescribedParameterOfOldType,
 		"a change of the search path does not": testParameterUnderOtherSearchPath,
+		"nor does an own change of the type":   testParameterAfterOwnTypeChange,
 	})
 }
 
@@ -68,4 +69,19 @@ func testParameterUnderOtherSearchPath(c clientPair) {
 	c.first.MustRun("BEGIN; PREPARE pay AS UPDATE payments SET amount = $1; SET LOCAL search_path = tenant")
 	c.first.Expect("EXECUTE pay(1)", "UPDATE 0")
 	c.first.MustRun("ROLLBACK")
+}
+
+func testParameterAfterOwnTypeChange(c clientPair) {
+	for _, change := range []string{
+		"ALTER TABLE totals ALTER amount TYPE numeric",
+		"ALTER TABLE totals ADD id int DEFAULT 1, ADD CHECK (amount > 0); CREATE INDEX ON totals (amount); ALTER TABLE totals ALTER amount TYPE bigint",
+		"DROP TABLE totals; CREATE SEQUENCE ids; CREATE TABLE totals (amount numeric); INSERT INTO totals VALUES (nextval('ids'))",
+	} {
+		c.first.MustRun("CREATE TABLE totals (amount int)")
+		c.first.MustRun("BEGIN; PREPARE add_total AS INSERT INTO totals VALUES ($1); EXECUTE add_total(1)")
+		c.first.MustRun(change)
+		c.first.MustRun("EXECUTE add_total(2); COMMIT")
+		c.first.Expect("SELECT sum(amount) FROM totals", "3")
+		c.first.MustRun("DROP TABLE totals; DEALLOCATE ALL")
+	}
 }

@@ -40,7 +40,7 @@ func (t *Transaction) ApplySearchPath(schema *catalog.Catalog) *catalog.Catalog 
 // or of a foreign key that the new catalog has replaced.
 func (t *Transaction) loadCatalog() error {
 	committed, err := t.services.Schemas.LoadCatalog(t.reader.Snapshot())
-	t.schema = committed
+	t.schema, t.committedSchema = committed, committed
 	if err == nil && t.writes != nil {
 		err = t.writes.CheckTableVersions()
 	}
@@ -62,7 +62,18 @@ func (t *Transaction) loadCatalog() error {
 // dropSnapshot unpins the snapshot. The transaction goes on at the next one.
 func (t *Transaction) dropSnapshot() {
 	t.reader.ReleaseSnapshot()
-	t.schema = nil
+	t.schema, t.committedSchema = nil, nil
+}
+
+// CountTypeChanges follows GetCatalog. Two calls in a transaction give different results if another one has committed a schema
+// change between their snapshots that can change the types in a statement. The catalog's version does not tell, since the
+// transaction's own schema changes advance it too.
+func (t *Transaction) CountTypeChanges() uint64 {
+	if t.countedSchema != nil && !t.countedSchema.HasSameTypes(t.committedSchema) {
+		t.typeChangeCount++
+	}
+	t.countedSchema = t.committedSchema
+	return t.typeChangeCount
 }
 
 // DetachReader leaves the reader to a query that outlives its statement, and returns it. The reader keeps

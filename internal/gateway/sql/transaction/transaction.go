@@ -79,6 +79,11 @@ type Transaction struct {
 	endedCount uint64
 	// schema is the catalog of the snapshot, with the transaction's changes. It is nil without a snapshot.
 	schema *catalog.Catalog
+	// committedSchema is that catalog without those changes.
+	committedSchema *catalog.Catalog
+	// countedSchema was committedSchema at the last call of CountTypeChanges, or is nil. typeChangeCount was its result.
+	countedSchema   *catalog.Catalog
+	typeChangeCount uint64
 	// isSnapshotUsed reports that a statement has run on a snapshot, and not merely been planned.
 	isSnapshotUsed bool
 	statement      statementStart
@@ -168,9 +173,6 @@ func (t *Transaction) Fail() {
 // GetNumber returns the position of the transaction in its session, from 1.
 func (t *Transaction) GetNumber() uint64 { return t.endedCount + 1 }
 
-// HasSchemaChanges reports whether the transaction has begun a schema change.
-func (t *Transaction) HasSchemaChanges() bool { return t.schemaChanges != nil }
-
 // GetStartTime returns the value of now().
 func (t *Transaction) GetStartTime() int64 {
 	if t.startTime == 0 {
@@ -195,7 +197,7 @@ func (t *Transaction) end(isCommitted bool) {
 	t.ReleaseSnapshot()
 	t.rollBackAdvisoryLocks(0)
 	t.settings.EndTransaction(isCommitted)
-	t.startTime, t.savepoints = 0, nil
+	t.startTime, t.savepoints, t.countedSchema = 0, nil, nil
 	t.endedCount++
 	t.foreignKeys, t.awaitedFences, t.awaitedSequenceFences = foreignkey.Queue{}, nil, nil
 	t.setStatus(StatusIdle)
