@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"log/slog"
@@ -8,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 // diskLevel says how full a disk is. Higher is fuller.
@@ -17,7 +19,7 @@ const (
 	diskHasSpace diskLevel = iota
 	// A replica with diskAtReserve takes no snapshot, keeps a short log, and leads only if no other can.
 	diskAtReserve
-	// A replica with diskExhausted gets entries only if its group has no quorum without it.
+	// A replica with diskExhausted gets entries only if its group has no quorum without it, and its backlog fits.
 	diskExhausted
 )
 
@@ -80,6 +82,9 @@ func (r *Replica) AdmitDeletion(sizeBytes int) bool {
 		r.exhaustedDeletionBytes.Store(0)
 		return true
 	}
+	if r.lacksWritableQuorum.Load() {
+		return false
+	}
 	if r.exhaustedDeletionBytes.Add(int64(sizeBytes)) > int64(r.GetHeadroomBytes()/exhaustedDeletionShare) {
 		r.exhaustedDeletionBytes.Add(-int64(sizeBytes))
 		return false
@@ -133,16 +138,20 @@ const appendBurstShare, appendTickShare = 6, 10
 
 // admitAppendBytes reports whether the loop takes message. A follower that catches up could otherwise fill its disk
 // before a heartbeat tells the leader. The leader sends again what is dropped.
-func (h *Host) admitAppendBytes(message *raftpb.Message) bool {
-	var sizeBytes uint64
+func (h *Host) admitAppendBytes(replica *Replica, message *raftpb.Message) bool {
+	var sizeBytes, backlogBytes uint64
 	for _, entry := range message.GetEntries() {
 		sizeBytes += uint64(len(entry.GetData()))
+		if h.wasExhausted.Load() && entry.GetIndex() <= message.GetCommit() && !replica.log.Holds(entry.GetTerm(), entry.GetIndex()) {
+			backlogBytes += uint64(len(entry.GetData()))
+		}
 	}
 	headroomBytes := h.headroomBytes.Load()
 	if sizeBytes <= maxInlineApplyBytes || headroomBytes == 0 {
 		return true
 	}
-	if h.recentAppendBytes > headroomBytes/appendBurstShare {
+	// A new leader sends a backlog before it knows the level of the disk.
+	if h.recentAppendBytes > headroomBytes/appendBurstShare || backlogBytes > headroomBytes/exhaustedBacklogShare {
 		return false
 	}
 	h.recentAppendBytes += sizeBytes
@@ -155,11 +164,55 @@ const maxExhaustedLagCount = 8
 // withholdsEntries reports whether the leader lets follower fall behind, rather than fill its disk and stop its process.
 // Of several exhausted followers, the quorum takes those with the longest logs, since catching up fills a disk.
 func (m *member) withholdsEntries(follower *peer) bool {
-	return follower.diskLevel.Load() == diskExhausted && m.configuration.hasQuorum(raft.None, func(other *peer) bool {
+	return follower.diskLevel.Load() == diskExhausted && (m.hasOversizedBacklog(follower) || m.configuration.hasQuorum(raft.None, func(other *peer) bool {
 		isPreferred := other.diskLevel.Load() != diskExhausted ||
 			m.getMatchIndex(other) >= m.committed.Index && m.getMatchIndex(follower)+maxExhaustedLagCount < m.committed.Index
-		return isPreferred && m.host.isResponsive(other) && !m.needsRefusedSnapshot(other)
+		return isPreferred && m.canAppend(other)
+	}))
+}
+
+// exhaustedBacklogShare is the part of its headroom that an exhausted follower may catch up on. An entry is
+// written three times: to the log, as an intent and as a version.
+const exhaustedBacklogShare = 3
+
+// listOversizedBacklogs returns the exhausted followers that a quorum needs, but whose disks cannot hold the entries
+// that they lack. Uncommitted entries count only while a voter is silent, or else every follower could be listed,
+// and no DROP could free their space.
+func (m *member) listOversizedBacklogs() (replicaIDs []uint64) {
+	if m.configuration.hasQuorum(raft.None, func(other *peer) bool {
+		return other.diskLevel.Load() != diskExhausted && m.host.isResponsive(other) && !m.needsRefusedSnapshot(other)
+	}) {
+		return nil
+	}
+	lastIndex := m.committed.Index
+	if slices.ContainsFunc(m.configuration.peers, func(other *peer) bool { return !other.isLearner && !m.host.isResponsive(other) }) {
+		_, lastIndex = m.log.GetLast()
+	}
+	m.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		follower := m.configuration.getPeer(id)
+		if follower == nil || follower.diskLevel.Load() != diskExhausted {
+			return
+		}
+		// A follower has no match until it has accepted a probe.
+		heldIndex := cmp.Or(progress.Match, progress.Next-1)
+		if m.log.ExceedsBytes(heldIndex, lastIndex, follower.headroomBytes.Load()/exhaustedBacklogShare) {
+			replicaIDs = append(replicaIDs, id)
+		}
 	})
+	return replicaIDs
+}
+
+func (m *member) hasOversizedBacklog(follower *peer) bool {
+	return m.leading != nil && slices.Contains(m.leading.oversizedBacklogIDs, follower.replicaID)
+}
+
+// lacksSpaceToCatchUp reports whether follower can take neither the entries nor the snapshot that it needs.
+func (m *member) lacksSpaceToCatchUp(follower *peer) bool {
+	return m.hasOversizedBacklog(follower) || m.needsRefusedSnapshot(follower)
+}
+
+func (m *member) canAppend(follower *peer) bool {
+	return m.host.isResponsive(follower) && !m.lacksSpaceToCatchUp(follower)
 }
 
 // staleReplica is a member that cannot catch up for lack of space. All other voters have the log up to copiedIndex.
@@ -197,13 +250,13 @@ func (m *member) needsRefusedSnapshot(follower *peer) bool {
 	return m.leading.refusingReplicaID == follower.replicaID && (matchIndex == 0 || matchIndex+1 < firstIndex)
 }
 
-// cannotAdmitJoiners reports whether a restarted replica waits for a commit that needs a follower whose snapshot
+// cannotAdmitJoiners reports whether a restarted replica waits for a commit that needs a follower whose backlog or snapshot
 // does not fit. That follower still answers heartbeats, so only a new epoch helps.
 func (m *member) cannotAdmitJoiners() bool {
-	if m.groupID == metaGroupID || len(m.leading.joiners) == 0 || !slices.ContainsFunc(m.configuration.peers, m.needsRefusedSnapshot) {
+	if m.groupID == metaGroupID || len(m.leading.joiners) == 0 || !slices.ContainsFunc(m.configuration.peers, m.lacksSpaceToCatchUp) {
 		return false
 	}
-	return !m.configuration.hasQuorum(raft.None, func(other *peer) bool { return m.host.isResponsive(other) && !m.needsRefusedSnapshot(other) })
+	return !m.configuration.hasQuorum(raft.None, m.canAppend)
 }
 
 // minReserveTickCount is how long a leader is at its reserve before it resigns. Equal disks cross their reserves in turn

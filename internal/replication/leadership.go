@@ -46,6 +46,8 @@ type leadership struct {
 	nextSnapshotTick int64
 	// refusingReplicaID is the recipient of the last snapshot that failed.
 	refusingReplicaID uint64
+	// oversizedBacklogIDs is the result of listOversizedBacklogs at the last tick.
+	oversizedBacklogIDs []uint64
 }
 
 func (m *member) newLeadership() *leadership {
@@ -75,6 +77,7 @@ func (m *member) endLeadership(ended *leadership) {
 	ended.cancel()
 	m.stale.Store(nil)
 	m.needsNewEpoch.Store(false)
+	m.lacksWritableQuorum.Store(false)
 	m.reads.setTerm(0)
 	m.proposals.failAll(ErrOutcomeUnknown)
 	m.leaderContactTick.Store(m.host.tick.Load())
@@ -93,6 +96,8 @@ func (m *member) handleLeaderTick() {
 	l.caughtUpIndex, l.nextCaughtUpIndex = l.nextCaughtUpIndex, m.committed.Index
 	l.needsReconciliation, m.sendsEmptyAppends = true, m.sendsEmptyAppends || m.needsProbe()
 	m.handleRoundTick()
+	l.oversizedBacklogIDs = m.listOversizedBacklogs()
+	m.lacksWritableQuorum.Store(!m.configuration.hasQuorum(raft.None, m.canAppend))
 	m.stale.Store(m.findStaleReplica())
 	m.needsNewEpoch.Store(m.cannotAdmitJoiners())
 	for _, follower := range m.configuration.peers {

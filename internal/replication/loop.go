@@ -101,7 +101,7 @@ func (h *Host) dispatchWork(current work) {
 		task()
 	}
 	for _, inbound := range current.messages {
-		if h.admitAppendBytes(inbound.message) {
+		if h.admitAppendBytes(inbound.replica, inbound.message) {
 			inbound.replica.member.receiveMessage(inbound.source, inbound.message)
 		}
 	}

@@ -28,6 +28,8 @@ type Replica struct {
 	lastLeaderIndex atomic.Uint64
 	// exhaustedDeletionBytes is what AdmitDeletion has admitted since the group's disks were exhausted.
 	exhaustedDeletionBytes atomic.Int64
+	// lacksWritableQuorum is set on a leader whose every quorum needs a follower without the space to catch up.
+	lacksWritableQuorum atomic.Bool
 	// needsNewEpoch makes a leader report that it knows none, so that meta re-forms the group.
 	needsNewEpoch atomic.Bool
 

@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -123,6 +124,8 @@ type disk struct {
 	isFull    atomic.Bool
 	// usedPercent is only reported. The reserve is 5%.
 	usedPercent atomic.Uint64
+	// bytesPerPercent, unless 0, replaces the size of the disk.
+	bytesPerPercent atomic.Uint64
 
 	mutex    sync.Mutex
 	machines map[uint32]*listMachine
@@ -174,6 +177,6 @@ func (d *disk) copyAfterPowerLoss(random *rand.Rand) *disk {
 }
 
 func (d *disk) getUsage() diskspace.Usage {
-	const bytesPerPercent = 100 << 20
+	bytesPerPercent := cmp.Or(d.bytesPerPercent.Load(), 100<<20)
 	return diskspace.Usage{CapacityBytes: 100 * bytesPerPercent, AvailableBytes: (100 - d.usedPercent.Load()) * bytesPerPercent}
 }

@@ -146,6 +146,16 @@ func (l *Log) Holds(term, index uint64) bool {
 	return l.holds(term, index)
 }
 
+// ExceedsBytes reports whether the entries after afterIndex and up to lastIndex are larger than maxBytes.
+// It is false if the first of them has been truncated.
+func (l *Log) ExceedsBytes(afterIndex, lastIndex, maxBytes uint64) bool {
+	var totalBytes uint64
+	for index := afterIndex; index >= l.baseIndex && index < min(lastIndex, l.getLastIndex()) && totalBytes <= maxBytes; index++ {
+		totalBytes += uint64(l.locations.get(int(index - l.baseIndex)).size)
+	}
+	return totalBytes > maxBytes
+}
+
 // GetLast returns the last position. It is safe for concurrent use.
 func (l *Log) GetLast() (term, index uint64) {
 	l.mutex.Lock()

@@ -3,7 +3,7 @@
 One store has a disk of 100 MiB and two have 900 MiB (tmpfs, so the script needs the right to mount). Eight sessions insert
 rows of 3 MB, and a store with a large disk is paused for 4 s. The table is truncated between the rounds.
 Expected: inserts wait or give 53100, and all stores keep running.
-Actual: the small disk fills completely, and its store exits. --control leaves out the pause.
+Actual: in about one run of four, the small disk fills completely, and its store exits. --control leaves out the pause.
 """
 import itertools
 from concurrent.futures import ThreadPoolExecutor
