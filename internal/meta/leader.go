@@ -17,11 +17,12 @@ import (
 // leader is the state of one period of leadership.
 type leader struct {
 	*server
-	gateways   *gatewayTracker
-	relays     *semaphore.Weighted
-	stores     *storeTracker
-	balancer   *ranges.Balancer
-	lockQueues *lockqueue.Queues
+	gateways       *gatewayTracker
+	relays         *semaphore.Weighted
+	stores         *storeTracker
+	balancer       *ranges.Balancer
+	lockQueues     *lockqueue.Queues
+	checkedCommits checkedCommits
 }
 
 func (s *server) leadRepeatedly(ctx context.Context) {
