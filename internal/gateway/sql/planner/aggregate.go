@@ -147,8 +147,8 @@ func areEqualCalls(left, right plan.AggregateCall) bool {
 	areEqual := func(left, right expr.Expr) bool {
 		return left == nil && right == nil || left != nil && right != nil && expr.AreEqual(left, right) && !logical.IsVolatile(left)
 	}
-	return left.Function.String() == right.Function.String() && left.Distinct == right.Distinct &&
-		areEqual(left.Function.Argument, right.Function.Argument) && areEqual(left.Filter, right.Filter)
+	return left.Distinct == right.Distinct && areEqual(left.Function.Argument, right.Function.Argument) && areEqual(left.Filter, right.Filter) &&
+		left.Function.String() == right.Function.String()
 }
 
 // groupChecker verifies that the expressions after an aggregation have one value per group. They

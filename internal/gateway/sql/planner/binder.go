@@ -118,7 +118,17 @@ func (b *binder) checkComplexity() error {
 	return b.options.Memory.ReserveTotal(3 * b.estimateBytes())
 }
 
+func (b *binder) checkCancellation() error {
+	if b.options.Memory == nil {
+		return nil
+	}
+	return b.options.Memory.ReserveTotal(0)
+}
+
 func (b *binder) enterExpression(query *level) error {
+	if err := b.checkCancellation(); err != nil {
+		return err
+	}
 	query.expressionDepth++
 	if query.expressionDepth > query.expressionHeight {
 		query.expressionHeight++

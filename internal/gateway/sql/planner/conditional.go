@@ -64,12 +64,13 @@ func (b *binder) guardByCondition(s *scope, node *pg.Node, clause string) (*scop
 }
 
 // getTermScope returns the scope of the term of an AND or an OR that follows earlier. Its guard ends before
-// the first term that reads a window.
-func (b *binder) getTermScope(s *scope, earlier []expr.Expr, isConjunction bool) *scope {
+// the first term that reads a window. changesSetting reports that one of earlier calls set_config.
+func (b *binder) getTermScope(s *scope, earlier []expr.Expr, isConjunction, changesSetting bool) *scope {
 	result := s.withGuard(func() (tests []expr.Expr, _ expr.Expr, err error) {
 		for i := 0; i < len(earlier) && err == nil && !s.readsWindow(earlier[i]); i++ {
 			if logical.IsVolatile(earlier[i]) {
-				err = b.shareVolatileValue(b.getTermScope(s, earlier[:i], isConjunction), &earlier[i])
+				termScope := b.getTermScope(s, earlier[:i], isConjunction, slices.ContainsFunc(earlier[:i], expr.ChangesSetting))
+				err = b.shareVolatileValue(termScope, &earlier[i])
 			}
 			tests = append(tests, earlier[i])
 			if isConjunction {
@@ -78,7 +79,7 @@ func (b *binder) getTermScope(s *scope, earlier []expr.Expr, isConjunction bool)
 		}
 		return tests, nil, err
 	})
-	result.allowsSetFunctions, result.isShortCircuit = s.allowsSetFunctions, (s.isShortCircuit || s.buildGuard == nil) && !slices.ContainsFunc(earlier, expr.ChangesSetting)
+	result.allowsSetFunctions, result.isShortCircuit = s.allowsSetFunctions, (s.isShortCircuit || s.buildGuard == nil) && !changesSetting
 	return result
 }
 

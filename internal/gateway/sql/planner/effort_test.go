@@ -85,6 +85,27 @@ func TestNormalizationChecksCancellation(t *testing.T) {
 	require.ErrorIs(t, err, context.Canceled)
 }
 
+// canceledInFunction cancels the statement at the first check within the function that it names.
+type canceledInFunction string
+
+func (name canceledInFunction) ReserveTotal(int) error {
+	if strings.Contains(string(debug.Stack()), "."+string(name)+"(") {
+		return context.Canceled
+	}
+	return nil
+}
+
+func TestLoopsOverConditionsCheckCancellation(t *testing.T) {
+	query, err := parser.ParseQuery("SELECT * FROM orders WHERE (id > 1 OR customer_id = 1) AND (id > 2 OR customer_id = 2)")
+	require.NoError(t, err)
+	for _, name := range []canceledInFunction{"bindBooleanOperation", "factorDisjunction", "searchJoins", "extendStates", "matchBranches"} {
+		t.Run(string(name), func(t *testing.T) {
+			_, err := planner.Build(loadCatalog(t), query, planner.Options{Memory: name})
+			require.ErrorContains(t, err, "cancel")
+		})
+	}
+}
+
 // countingMemory counts the reservations, each of which is a check for cancellation.
 type countingMemory struct{ reservationCount int }
 

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -175,11 +176,14 @@ func (b *binder) bindBooleanOperation(s *scope, node *pg.BoolExpr, isPredicate b
 	if isPredicate {
 		bindTerm = b.bindPredicate
 	}
+	changesSetting := false
 	for i, argument := range node.Args {
 		// The optimizer chooses the order of the conjuncts of a predicate.
 		termScope := s
 		if i > 0 && (name == "OR" || !isPredicate) {
-			termScope = b.getTermScope(s, terms[:i], name == "AND")
+			// A guard can have replaced an earlier call by its slot.
+			changesSetting = expr.ChangesSetting(terms[i-1]) || changesSetting && slices.ContainsFunc(terms[:i], expr.ChangesSetting)
+			termScope = b.getTermScope(s, terms[:i], name == "AND", changesSetting)
 		}
 		var err error
 		terms[i], err = bindTerm(termScope, argument, name)

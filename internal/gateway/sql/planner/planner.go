@@ -6,6 +6,8 @@
 package planner
 
 import (
+	"cmp"
+
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -29,7 +31,7 @@ type Options struct {
 	// reads as parameters those whose values do not affect it.
 	Literals []parser.Literal
 	Text     string
-	// Memory pays for the plan while it grows. It may be nil.
+	// Memory pays for the plan while it grows. It may be nil. Any reservation, also of 0 bytes, fails once the statement is canceled.
 	Memory expr.Memory
 	// IsLegacy binds the statement as cluster version 2 does.
 	IsLegacy bool
@@ -61,11 +63,12 @@ func Build(schema *catalog.Catalog, node *pg.Node, options Options) (*Statement,
 	}
 	if options.Memory != nil {
 		options.ReserveTotal = func(searchBytes int) error { return options.Memory.ReserveTotal(3*b.estimateBytes() + searchBytes) }
+		options.CheckCancellation = b.checkCancellation
 	}
 	statement.Result, err = optimizer.Optimize(query, &b.slots, b.output, options.Options)
 	if err == nil {
 		// The search skips an alternative that fails, so a canceled one can end with a poor plan, which must not be cached.
-		err = b.checkComplexity()
+		err = cmp.Or(b.checkCancellation(), b.checkComplexity())
 	}
 	if err != nil {
 		return nil, err

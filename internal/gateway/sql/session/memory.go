@@ -56,12 +56,16 @@ func (c *components) newValueMemory() statementMemory {
 	}
 }
 
+// ReserveTotal with a total of 0 only checks for cancellation.
 func (m *statementMemory) ReserveTotal(totalBytes int) error {
-	if totalBytes <= freeStatementBytes {
+	if totalBytes > 0 && totalBytes <= freeStatementBytes {
 		return nil
 	}
 	if ctx := m.owner.getContext(); m.checksCancellation && ctx.Err() != nil {
 		return context.Cause(ctx)
+	}
+	if totalBytes == 0 {
+		return nil
 	}
 	if budgetBytes := m.owner.settings.Current.MemoryBudgetBytes; m.followsBudget && totalBytes > minValueLimitBytes && totalBytes/valueBytesPerBudgetByte > budgetBytes {
 		return sqlerror.Newf(pgerrcode.OutOfMemory,

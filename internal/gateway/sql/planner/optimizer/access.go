@@ -63,7 +63,7 @@ func (g *joinGraph) listAccessChoices(facts *tableFacts) []*joinChoice {
 		if facts == nil {
 			continue
 		}
-		for _, scan := range span.Derive(facts.table, index.Layout, facts.predicates) {
+		for _, scan := range span.Derive(facts.table, index.Layout, facts.predicates, g.isStopped) {
 			if choices := g.listScanChoices(facts, index, scan); g.isNarrowed(facts, scan) {
 				constrained = append(constrained, choices...)
 			} else {

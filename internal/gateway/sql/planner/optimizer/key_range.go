@@ -64,7 +64,7 @@ func (p *queryPlan) addKeyRangeScan() {
 	key, primary := node.Table.ListPrimaryKey()[0], node.Table.GetPrimaryIndex()
 	lowTest := applyOperator(key, ">=", low)
 	facts := g.collectTableFacts(node, append(conditions, lowTest, applyOperator(key, "<=", high)), nil)
-	scans := span.Derive(node.Table, primary.Layout, facts.predicates)
+	scans := span.Derive(node.Table, primary.Layout, facts.predicates, g.isStopped)
 	index := slices.IndexFunc(scans, func(scan *span.Scan) bool { return scan.Builder.Uses(lowTest) })
 	if index < 0 {
 		return

@@ -224,7 +224,8 @@ func (o *optimizer) haveEqualValues(first, second expr.Expr) bool {
 
 func (o *optimizer) factorDisjunction(or *expr.Or) []expr.Expr {
 	isIn := func(list []expr.Expr, term expr.Expr) bool {
-		return slices.ContainsFunc(list, func(other expr.Expr) bool { return o.areSameConditions(term, other) })
+		// A stopped search has no use for the result.
+		return !o.isStopped() && slices.ContainsFunc(list, func(other expr.Expr) bool { return o.areSameConditions(term, other) })
 	}
 	common := slices.Clone(expr.SplitConjunction(or.Terms[0]))
 	for _, branch := range or.Terms[1:] {

@@ -79,6 +79,8 @@ type Options struct {
 	ListsCandidates bool
 	// ReserveTotal, if set, pays for the memory of a long search. Its error ends the search.
 	ReserveTotal func(totalBytes int) error
+	// CheckCancellation, if set, fails once the statement is canceled.
+	CheckCancellation func() error
 }
 
 // Result is a plan with what its choice rested on.
@@ -140,6 +142,14 @@ func (o *optimizer) reserveMemory() error {
 		return o.reservationError
 	}
 	return o.options.ReserveTotal(effortBytes*max(o.effort-thoroughEffort, 0) + o.indexViewBytes)
+}
+
+// isStopped reports that the search has failed, so a loop may leave out the choices that remain.
+func (o *optimizer) isStopped() bool {
+	if o.reservationError == nil && o.options.CheckCancellation != nil {
+		o.reservationError = o.options.CheckCancellation()
+	}
+	return o.reservationError != nil
 }
 
 // planFallback returns the steps of the plan with the fewest buffers, or steps if the query is too complex to plan again.

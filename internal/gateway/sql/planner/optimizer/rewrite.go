@@ -16,13 +16,16 @@ func (best *queryPlan) listRewrites() []*logical.Query {
 	// A driver would search the rows of a locking subquery for each of its keys, and so lock rows beyond the page.
 	hasLazyLocks := g.isInPage() && slices.ContainsFunc(g.nodes, (*joinNode).locksRowsOnDemand)
 	for _, node := range g.nodes {
+		if g.isStopped() {
+			return nil
+		}
 		rewrites = append(rewrites, g.rewriteEarlyGrouping(node), g.rewriteLateJoin(node))
 		if !hasDriver && !hasLazyLocks {
 			rewrites = append(rewrites, g.rewriteCorrelatedSubquery(node))
 		}
 	}
 	for index, condition := range g.query.Conditions {
-		if !best.hasChoice(func(c *joinChoice) bool {
+		if _, isOr := condition.(*expr.Or); isOr && !g.isStopped() && !best.hasChoice(func(c *joinChoice) bool {
 			return c == best.joins.driver && c.path != nil && c.path.spans.Uses(condition)
 		}) {
 			rewrites = append(rewrites, g.rewriteDisjunction(index, hasDriver)...)

@@ -142,6 +142,9 @@ func (o *optimizer) listCandidates(query *logical.Query, usage usage) ([]*queryP
 }
 
 func (o *optimizer) searchJoins(query *logical.Query, usage usage) (plans []*queryPlan, err error) {
+	if o.isStopped() {
+		return nil, o.reservationError
+	}
 	g, err := o.newJoinGraph(query, usage)
 	if err != nil {
 		return nil, err
@@ -170,6 +173,9 @@ func (g *joinGraph) extendStates(states []*joinState) ([]*joinState, error) {
 		for _, node := range g.nodes {
 			if state.joined&node.bit != 0 || !state.joined.contains(node.required) || node.IsDriver && !state.ordering.isSingleRow() {
 				continue
+			}
+			if g.isStopped() {
+				return nil, g.reservationError
 			}
 			choices, err := g.listChoices(node, state.joined, inputCount)
 			if err != nil {

@@ -89,7 +89,7 @@ func (g *joinGraph) listSkipChoices(facts *tableFacts, index *catalog.Index) (ch
 	if len(values.filters) == 0 && findLeadingIndex(facts.node.Table.Indexes, second) >= 0 {
 		return nil
 	}
-	for _, scan := range span.Derive(facts.node.Table, index.Layout, slices.Concat(facts.predicates, g.analyzeImplied(facts.node, values.condition))) {
+	for _, scan := range span.Derive(facts.node.Table, index.Layout, slices.Concat(facts.predicates, g.analyzeImplied(facts.node, values.condition)), g.isStopped) {
 		for _, choice := range g.listScanChoices(facts, index, scan) {
 			choice.once += values.cost
 			if len(values.filters) > 0 || len(scan.Builder.ListConditions()) > 1 || choice.path.mergeDepth != noMerge {

@@ -50,8 +50,9 @@ func ListKeyColumns(layout *encoding.IndexLayout) []encoding.KeyColumn {
 
 // Derive returns the ways to scan an index: with the plain conjuncts, and with each OR condition
 // all of whose branches narrow that scan further. A short OR replaces the plain scan.
-func Derive(table *logical.Table, layout *encoding.IndexLayout, predicates []Predicate) []*Scan {
-	deriver := deriver{table: table, layout: layout, columns: ListKeyColumns(layout)}
+// Once isStopped returns true, it tries no further OR.
+func Derive(table *logical.Table, layout *encoding.IndexLayout, predicates []Predicate, isStopped func() bool) []*Scan {
+	deriver := deriver{table: table, layout: layout, columns: ListKeyColumns(layout), isStopped: isStopped}
 	conjuncts := appendPointers(nil, predicates)
 	scans := []*Scan{deriver.buildScan(conjuncts, nil, []termMatch{deriver.matchTerm(conjuncts)})}
 	// No term uses another OR, of which there can be thousands.
@@ -78,9 +79,10 @@ func appendPointers(pointers []*Predicate, predicates []Predicate) []*Predicate 
 }
 
 type deriver struct {
-	table   *logical.Table
-	layout  *encoding.IndexLayout
-	columns []encoding.KeyColumn
+	table     *logical.Table
+	layout    *encoding.IndexLayout
+	columns   []encoding.KeyColumn
+	isStopped func() bool
 }
 
 // termMatch is a term with the predicates that narrow it, and those of them that it expresses exactly.
@@ -101,6 +103,9 @@ func (m *termMatch) use(predicate *Predicate, isExact bool) {
 func (d *deriver) matchBranches(conjuncts []*Predicate, or *Predicate) []termMatch {
 	matches := make([]termMatch, len(or.branches))
 	for i, branch := range or.branches {
+		if d.isStopped() {
+			return nil
+		}
 		own := appendPointers(nil, branch)
 		match := d.matchTerm(slices.Concat(own, conjuncts))
 		for _, predicate := range own {
@@ -222,7 +227,14 @@ func (d *deriver) matchBound(predicate *Predicate, depth int) (result bound, isE
 func (d *deriver) buildScan(conjuncts []*Predicate, or *Predicate, matches []termMatch) *Scan {
 	builder := &Builder{indexID: d.layout.IndexID, bucketCount: d.layout.BucketCount}
 	scan := &Scan{Builder: builder, IsPoints: true}
-	for _, match := range matches {
+	// exactCounts has, for each predicate, the number of leading matches that all express it exactly.
+	exactCounts, isUsed := map[*Predicate]int{}, map[*Predicate]bool{}
+	for matchIndex, match := range matches {
+		for _, predicate := range match.exact {
+			if exactCounts[predicate] == matchIndex {
+				exactCounts[predicate]++
+			}
+		}
 		builder.terms = append(builder.terms, match.term)
 		if len(match.term.levels) == 0 {
 			match.spanCount = max(builder.bucketCount, 1)
@@ -231,7 +243,7 @@ func (d *deriver) buildScan(conjuncts []*Predicate, or *Predicate, matches []ter
 		scan.IsPoints = scan.IsPoints && match.term.isPoint && (len(matches) == 1 || match.term.optionalDepth == 0)
 		conditions := make([]expr.Expr, len(match.used))
 		for i, predicate := range match.used {
-			conditions[i] = predicate.Condition
+			conditions[i], isUsed[predicate] = predicate.Condition, true
 		}
 		scan.Terms = append(scan.Terms, conditions)
 	}
@@ -239,10 +251,10 @@ func (d *deriver) buildScan(conjuncts []*Predicate, or *Predicate, matches []ter
 		builder.terms[i].isPoint = scan.IsPoints
 	}
 	for _, predicate := range conjuncts {
-		if !predicate.IsImplied && slices.ContainsFunc(matches, func(m termMatch) bool { return !slices.Contains(m.exact, predicate) }) {
+		if !predicate.IsImplied && exactCounts[predicate] < len(matches) {
 			scan.Residual = append(scan.Residual, predicate.Condition)
 		}
-		if predicate == or || slices.ContainsFunc(matches, func(m termMatch) bool { return slices.Contains(m.used, predicate) }) {
+		if predicate == or || isUsed[predicate] {
 			builder.conditions = append(builder.conditions, predicate.Condition)
 		}
 	}

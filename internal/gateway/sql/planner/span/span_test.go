@@ -121,7 +121,7 @@ func TestSpansSelectExactlyTheMatchingRows(t *testing.T) {
 		text := generator.generateCondition(2)
 		condition, table, predicates := analyzeCondition(t, descriptor, text)
 		index := descriptor.Indexes[generator.IntN(len(descriptor.Indexes))]
-		for _, scan := range span.Derive(table, index.Layout, predicates) {
+		for _, scan := range span.Derive(table, index.Layout, predicates, func() bool { return false }) {
 			if !scan.IsConstrained() {
 				continue
 			}
@@ -168,7 +168,7 @@ func TestAppendSpansDoesNotAllocate(t *testing.T) {
 	for _, text := range []string{"a = 1", "a = 1 AND b = 2 AND c = 3 AND id = 4", "a IN (3, 1, 2) AND (b, c) < (1, 2) AND b > 0"} {
 		_, table, predicates := analyzeCondition(t, descriptor, text)
 		for _, indexName := range []string{"ascending", "bucketed"} {
-			builder := span.Derive(table, descriptor.FindIndex(indexName).Layout, predicates)[0].Builder
+			builder := span.Derive(table, descriptor.FindIndex(indexName).Layout, predicates, func() bool { return false })[0].Builder
 			ctx, spans := &expr.Context{}, &plan.Spans{}
 			require.Zero(t, testing.AllocsPerRun(10, func() {
 				spans.Reset()
