@@ -12,5 +12,4 @@
 - **Rejected:** One lock for each round trip is exact, but takes a logged write for every row of a long search.
 - **Not attempted:** A cursor or portal locks its whole result at once, as docs/sql.md has always said. A changed row restarts the whole statement, which is
   impossible once the client has a row.
-- **Remains:** A window function reads its whole partition first, and a correlated WITH query with two uses is completed for one outer row before
-  the next. Both lock more rows than PostgreSQL. `window_over_locking_subquery_locks_all_rows.py` in testing/knownbugs shows it.
+- **Remains:** [Windows, and a correlated WITH query with two uses](bug-window-over-locking-subquery-locks-all-rows.md).

@@ -59,6 +59,7 @@ func (b *binder) addWindowStages(result *boundSelect, node *pg.SelectStmt) error
 	if inputs, _ := (&logical.Relation{Query: input}).GetSlots(); inputs.Intersects(postponed) {
 		return sqlerror.NewUnsupported("a subquery that depends on a window function of the same query")
 	}
+	limitVolatileInput(input, &output, result.windowCalls)
 	*query = output
 	for len(result.windowCalls) > 0 {
 		var err error
@@ -69,6 +70,19 @@ func (b *binder) addWindowStages(result *boundSelect, node *pg.SelectStmt) error
 	}
 	query.Relations = input.Relations
 	return nil
+}
+
+// limitVolatileInput keeps input, which a window reads whole, from locking or evaluating rows beyond the LIMIT of output.
+func limitVolatileInput(input, output *logical.Query, calls []*windowCall) {
+	if output.Limit == nil || len(output.Order)+len(output.DistinctKeys) > 0 || !input.IsVolatile() {
+		return
+	}
+	needsLaterRows := slices.ContainsFunc(calls, func(call *windowCall) bool {
+		return len(call.partitionKeys)+len(call.order) > 0 || !call.IgnoresLaterRows()
+	})
+	if count := expr.NewLimitWithOffset(output.Limit, output.Offset); !needsLaterRows && !expr.HasColumn(count) && !logical.IsVolatile(count) {
+		input.Limit = count
+	}
 }
 
 // addWindowStage returns the rows of input with the results of the calls that share the first remaining window.

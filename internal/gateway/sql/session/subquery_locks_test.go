@@ -63,6 +63,9 @@ func TestSubqueryLocksOnlyRowsThatAreRead(t *testing.T) {
 		{"SELECT (SELECT id FROM j LIMIT 1), (SELECT id FROM j LIMIT 1 OFFSET 2)", "1|3", "3"},
 		{"SELECT (SELECT id FROM j LIMIT 1), (SELECT sum(id) FROM j)", "1|20100", "200"},
 		{"SELECT EXISTS (SELECT FROM j WHERE id > 4)", "t", "5"},
+		{"SELECT id, row_number() OVER () FROM j LIMIT 1", "1|1", "1"},
+		{"SELECT lag(id) OVER (), sum(id) OVER (ROWS 1 PRECEDING) FROM j LIMIT 1 OFFSET 2", "2|5", "3"},
+		{"SELECT id, count(*) OVER () FROM j LIMIT 1", "1|200", "200"},
 		{"DELETE FROM jobs WHERE id = (SELECT id FROM j LIMIT 1) RETURNING id", "1\nDELETE 1", "1"},
 	} {
 		for _, policy := range []string{"SKIP LOCKED", "NOWAIT", ""} {

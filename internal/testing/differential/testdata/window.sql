@@ -92,3 +92,12 @@ WITH RECURSIVE top AS (SELECT id FROM bills ORDER BY id LIMIT 9), r AS (SELECT m
 WITH RECURSIVE r AS (SELECT 0 id UNION ALL (SELECT b.id FROM bills b JOIN r ON b.id > r.id + 40 ORDER BY 1 LIMIT 2)) SELECT * FROM r;
 WITH RECURSIVE r AS (SELECT 1 n UNION ALL SELECT (WITH RECURSIVE s AS (SELECT n m UNION SELECT m - 1 FROM s WHERE m > 0) SELECT count(*)::int FROM s) FROM r WHERE n < 6) SELECT * FROM r;
 DROP TABLE bills;
+
+-- A volatile input ends at the LIMIT only if no call reads a later row.
+SELECT n, row_number() OVER (), lag(n) OVER (), first_value(n) OVER (), sum(n) OVER (ROWS UNBOUNDED PRECEDING) FROM generate_series(1, 9) n WHERE random() < 2 LIMIT 2 OFFSET 3;
+SELECT n, row_number() OVER (), count(*) OVER () FROM generate_series(1, 9) n WHERE random() < 2 LIMIT 2;
+SELECT n, lag(n, -1) OVER () FROM generate_series(1, 9) n WHERE random() < 2 LIMIT 2;
+SELECT n, last_value(n) OVER (ROWS BETWEEN CURRENT ROW AND 1 FOLLOWING) FROM generate_series(1, 9) n WHERE random() < 2 LIMIT 2;
+SELECT n, row_number() OVER () FROM generate_series(1, 9) n WHERE random() < 2 ORDER BY n DESC LIMIT 2;
+SELECT n, row_number() OVER () FROM generate_series(1, 9) n WHERE random() < 2 LIMIT NULL OFFSET 7;
+SELECT n, row_number() OVER () FROM generate_series(1, 9) n WHERE random() < 2 LIMIT 1 OFFSET -5;

@@ -226,3 +226,17 @@ func (c *Call) aggregateFrame(ctx *expr.Context, p *partition, state *frameState
 	}
 	return state.accumulator.GetResult()
 }
+
+// IgnoresLaterRows reports whether the result for a row of a window without ORDER BY depends on no row after it.
+func (c *Call) IgnoresLaterRows() bool {
+	switch c.Name {
+	case "row_number", "rank", "dense_rank":
+		return true
+	case "percent_rank", "cume_dist", "ntile", "lead":
+		return false
+	case "lag":
+		offset, isConstant := c.Arguments[1].(*expr.Constant)
+		return isConstant && !offset.Value.IsNull() && offset.Value.Int() >= 0
+	}
+	return !c.Frame.HasPeers && (c.Frame.End == Preceding || c.Frame.End == CurrentRow) || c.Name == "first_value" && c.Frame.Start == Unbounded
+}
