@@ -6,5 +6,6 @@
 - **Fix:** The subquery gets two more columns, the value and its error, and the argument raises that error where it reads the value.
 - **Test:** `window.sql` in `testing/differential`.
 - **Cost:** Such a column is evaluated twice for the argument, and once more if the query also reads it elsewhere. Not timed.
-- **Remains:** A volatile argument cannot be evaluated twice. A subquery in FROM that is not deterministic, such as one over a LIMIT, gets no more columns, since a later
-  use of the same WITH query replaces it by a shared scan. `window_argument_from_subquery_fails_for_unread_row.py` in testing/knownbugs is the expected failure.
+- **Second fix:** A volatile argument cannot be evaluated twice, so the partition holds its inputs, and the call evaluates it at each read, as PostgreSQL does.
+  A subquery over a LIMIT now gets the two columns too. If a later use of the same WITH query replaces it by a shared scan, they are defined again over that scan.
+  The inputs of a volatile argument count against the budget in place of its value.

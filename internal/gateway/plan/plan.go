@@ -56,6 +56,8 @@ type Generate struct {
 	Generator Generator
 	// Slots lists the slots that the generator's iterator sets.
 	Slots []int
+	// IsVolatile reports that Generator evaluates a volatile expression.
+	IsVolatile bool
 }
 
 // Limit skips Offset rows and then passes at most Count rows. Both are bigint expressions over

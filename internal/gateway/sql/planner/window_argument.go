@@ -11,7 +11,7 @@ import (
 
 // errorDeferral replaces the computed columns of subqueries by copies whose errors are raised only where they are read.
 type errorDeferral struct {
-	slots *logical.Slots
+	*binder
 	// columns has those columns by slot.
 	columns map[int]*computedColumn
 	err     error
@@ -25,13 +25,28 @@ type computedColumn struct {
 	isVisited   bool
 }
 
+// deferredColumn is a computed column with the two that hold its value and its error.
+type deferredColumn struct{ original, result, caught *expr.Column }
+
+// restoreDeferredColumns follows the replacement of the query of use by a shared scan, which has only its select list
+// and has raised any error.
+func (b *binder) restoreDeferredColumns(use *boundSelect) {
+	targetSlots := logical.GetInputSlots(listValues(use.targets)...)
+	for _, column := range b.deferredColumns {
+		if targetSlots.Has(column.original.Slot) {
+			use.query.Definitions = append(use.query.Definitions, logical.Definition{Slot: column.result.Slot, Value: column.original},
+				logical.Definition{Slot: column.caught.Slot, Value: expr.NewConstant(types.Null, types.Text)})
+		}
+	}
+}
+
 // deferArgumentErrors keeps lag, first_value and the like from failing for a column of a subquery in a row whose value they
 // do not return. PostgreSQL merges such a column into the argument.
 func (b *binder) deferArgumentErrors(query *logical.Query, calls []*windowCall) error {
 	if query.IsGrouped {
 		return nil
 	}
-	d := &errorDeferral{slots: &b.slots, columns: map[int]*computedColumn{}}
+	d := &errorDeferral{binder: b, columns: map[int]*computedColumn{}}
 	d.collectColumns(query)
 	for _, call := range calls {
 		for _, index := range call.ListDeferrableArguments() {
@@ -48,8 +63,7 @@ func (d *errorDeferral) collectColumns(parent *logical.Query) {
 		if child == nil || child.IsMaterialized || child.IsGrouped || child.Locker != nil || len(child.UnionColumns)+len(child.DistinctKeys) > 0 || child.IsVolatile() {
 			continue
 		}
-		// A later use of a WITH query that is not deterministic replaces this one by a scan, which has only its columns.
-		if relation.Join != plan.Single && (!child.IsDeterministic() || len(child.Order) > 0) {
+		if relation.Join != plan.Single && (child.HasLimit() || len(child.Order) > 0) {
 			continue
 		}
 		for _, definition := range child.Definitions {
@@ -74,7 +88,9 @@ func (d *errorDeferral) getReplacement(node expr.Expr) expr.Expr {
 	computed.isVisited = true
 	if value := expr.Rewrite(computed.value, d.getReplacement); expr.CanFail(value) {
 		result := d.slots.Define(computed.query, column.Name, &logical.DeferredError{Operand: value})
-		check, err := logical.NewErrorCheck(d.slots.Define(computed.query, "error", &logical.DeferredError{Operand: value, ReturnsError: true}))
+		caught := d.slots.Define(computed.query, "error", &logical.DeferredError{Operand: value, ReturnsError: true})
+		d.deferredColumns = append(d.deferredColumns, deferredColumn{original: column, result: result, caught: caught})
+		check, err := logical.NewErrorCheck(caught)
 		if err == nil {
 			computed.replacement, err = expr.NewCase(nil, []expr.Expr{check}, []expr.Expr{result}, expr.NewConstant(types.Null, result.Type()))
 		}

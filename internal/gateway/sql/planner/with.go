@@ -45,6 +45,7 @@ func (b *binder) bindUse(r *reusableQuery) (*boundSelect, error) {
 		r.shared = &logical.SharedQuery{Name: r.name, Query: use.query, Outputs: listTargetSlots(use.targets)}
 		r.shared.Inputs, _ = (&logical.Relation{Query: use.query}).GetSlots()
 		r.readShared(r.firstUse)
+		b.restoreDeferredColumns(r.firstUse)
 	}
 	use := &boundSelect{scope: newScope(r.outer), targets: b.copyTargets(r.name, r.firstUse.targets)}
 	r.readShared(use)

@@ -93,6 +93,24 @@ WITH RECURSIVE r AS (SELECT 0 id UNION ALL (SELECT b.id FROM bills b JOIN r ON b
 WITH RECURSIVE r AS (SELECT 1 n UNION ALL SELECT (WITH RECURSIVE s AS (SELECT n m UNION SELECT m - 1 FROM s WHERE m > 0) SELECT count(*)::int FROM s) FROM r WHERE n < 6) SELECT * FROM r;
 DROP TABLE bills;
 
+-- An argument is evaluated only for the rows whose value is returned.
+CREATE TABLE wi_boxes (id int PRIMARY KEY, size int);
+CREATE SEQUENCE wi_calls;
+INSERT INTO wi_boxes VALUES (1, 5), (2, 0), (3, 2);
+SELECT id, first_value(ratio) OVER (ORDER BY id) FROM (SELECT id, 10 / size AS ratio FROM (TABLE wi_boxes LIMIT 9) page) ratios;
+SELECT id, lag(ratio) OVER (ORDER BY id) FROM (SELECT id, 10 / size AS ratio FROM (TABLE wi_boxes LIMIT 9) page) ratios;
+WITH ratios AS (SELECT id, 10 / size AS ratio FROM (TABLE wi_boxes LIMIT 9) page) SELECT id, first_value(ratio) OVER (ORDER BY id) FROM ratios;
+WITH ratios AS (SELECT id, 10 / (size + 1) AS ratio FROM (TABLE wi_boxes LIMIT 9) page) SELECT id, lag(ratio) OVER (ORDER BY id) FROM ratios UNION ALL SELECT id, lead(ratio) OVER (ORDER BY id) FROM ratios;
+WITH ratios AS (SELECT * FROM (SELECT id, 10 / (size + 1) AS ratio FROM (TABLE wi_boxes LIMIT 9) page) nested) SELECT id, lag(100 / doubled) OVER (ORDER BY id) FROM (SELECT id, ratio * 2 AS doubled FROM ratios) d UNION ALL SELECT id, ratio FROM ratios;
+WITH ratios AS (SELECT id, 10 / size AS ratio FROM (TABLE wi_boxes LIMIT 9) page) SELECT id, first_value(ratio) OVER (ORDER BY id) FROM ratios UNION ALL SELECT id, ratio FROM ratios;
+SELECT id, first_value(10 / size + 0 * random()) OVER (ORDER BY id) FROM wi_boxes;
+SELECT id, first_value(ratio + 0 * random()) OVER (ORDER BY id) FROM (SELECT id, 10 / size AS ratio FROM wi_boxes) ratios;
+SELECT id, lag(id * 100 + nextval('wi_calls'), 2) OVER (ORDER BY id), rank() OVER (ORDER BY size) FROM wi_boxes;
+SELECT id, first_value(id || ':' || nextval('wi_calls')) OVER (ORDER BY id DESC) FROM wi_boxes;
+SELECT id, lead(id, 1, (nextval('wi_calls') + size)::int) OVER (ORDER BY id) FROM wi_boxes;
+SELECT id, (SELECT first_value(p.id * 100 + nextval('wi_calls')) OVER () FROM wi_boxes LIMIT 1) FROM wi_boxes p ORDER BY id;
+SELECT kind, lag(count(*) + 0 * random()) OVER (ORDER BY kind) FROM (SELECT id % 2 AS kind FROM wi_boxes) p GROUP BY kind;
+SELECT nextval('wi_calls');
 -- A volatile input ends at the LIMIT only if no call reads a later row.
 SELECT n, row_number() OVER (), lag(n) OVER (), first_value(n) OVER (), sum(n) OVER (ROWS UNBOUNDED PRECEDING) FROM generate_series(1, 9) n WHERE random() < 2 LIMIT 2 OFFSET 3;
 SELECT n, row_number() OVER (), count(*) OVER () FROM generate_series(1, 9) n WHERE random() < 2 LIMIT 2;
@@ -101,3 +119,5 @@ SELECT n, last_value(n) OVER (ROWS BETWEEN CURRENT ROW AND 1 FOLLOWING) FROM gen
 SELECT n, row_number() OVER () FROM generate_series(1, 9) n WHERE random() < 2 ORDER BY n DESC LIMIT 2;
 SELECT n, row_number() OVER () FROM generate_series(1, 9) n WHERE random() < 2 LIMIT NULL OFFSET 7;
 SELECT n, row_number() OVER () FROM generate_series(1, 9) n WHERE random() < 2 LIMIT 1 OFFSET -5;
+DROP TABLE wi_boxes;
+DROP SEQUENCE wi_calls;

@@ -111,7 +111,7 @@ func (p *pipeline) emitJoin(choice *joinChoice, isFirst bool) {
 	case node.Values != nil:
 		p.add(node.Values)
 	case node.Generate != nil:
-		p.add(node.Generate)
+		p.add(&plan.Generate{Generator: node.Generate.Generator, Slots: node.Generate.Slots, IsVolatile: node.IsVolatile()})
 	case node.Join == plan.Inner && isFirst && !hasScalarAggregate(choice.child):
 		p.emitQuery(choice.child)
 	default:

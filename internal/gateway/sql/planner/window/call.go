@@ -26,6 +26,8 @@ type Call struct {
 	aggregate  *expr.Aggregate
 	// errorFields has, for valueArgument and defaultArgument, the field with the error of its evaluation, or 0.
 	errorFields [defaultArgument + 1]int
+	// volatileArguments has those of the two that are evaluated each time that they are read. Their slots are field indexes.
+	volatileArguments [defaultArgument + 1]expr.Expr
 }
 
 // The indexes of the arguments that lag, first_value and the like return.
@@ -89,22 +91,41 @@ func (c *Call) resolveValueFunction(given []expr.Expr) error {
 	return nil
 }
 
-// ListDeferrableArguments returns the indexes of the arguments that matter only for the rows whose value the call returns,
-// and can be evaluated twice.
+// ListDeferrableArguments returns the indexes of the arguments that matter only for the rows whose value the call returns.
 func (c *Call) ListDeferrableArguments() []int {
 	if c.aggregate != nil || rankTypes[c.Name] != types.Unknown {
 		return nil
 	}
-	return slices.DeleteFunc([]int{valueArgument, defaultArgument}, func(index int) bool { return logical.IsVolatile(c.Arguments[index]) })
+	return []int{valueArgument, defaultArgument}
+}
+
+// IgnoresLaterRows reports whether the result for a row of a window without ORDER BY depends on no row after it.
+func (c *Call) IgnoresLaterRows() bool {
+	switch c.Name {
+	case "row_number", "rank", "dense_rank":
+		return true
+	case "percent_rank", "cume_dist", "ntile", "lead":
+		return false
+	case "lag":
+		offset, isConstant := c.Arguments[1].(*expr.Constant)
+		return isConstant && !offset.Value.IsNull() && offset.Value.Int() >= 0
+	}
+	return !c.Frame.HasPeers && (c.Frame.End == Preceding || c.Frame.End == CurrentRow) || c.Name == "first_value" && c.Frame.Start == Unbounded
 }
 
 // AppendFields appends the call's fields to those of a row. All are evaluated when the row is packed, so the error of an
-// argument that the call may never return is kept in a further field.
+// argument that the call may never return is kept in a further field. A volatile one is packed as its inputs.
 func (c *Call) AppendFields(fields []expr.Expr) []expr.Expr {
 	c.FirstField = len(fields)
 	fields = append(fields, c.Arguments...)
 	for _, index := range c.ListDeferrableArguments() {
-		if argument := c.Arguments[index]; expr.CanFail(argument) {
+		if argument := c.Arguments[index]; logical.IsVolatile(argument) {
+			fields[c.FirstField+index] = expr.NewConstant(types.Null, argument.Type())
+			c.volatileArguments[index] = replaceColumns(argument, func(column *expr.Column) expr.Expr {
+				fields = append(fields, column)
+				return expr.NewColumn(len(fields)-1, column.Name, column.Type())
+			})
+		} else if expr.CanFail(argument) {
 			fields[c.FirstField+index], c.errorFields[index] = &logical.DeferredError{Operand: argument}, len(fields)
 			fields = append(fields, &logical.DeferredError{Operand: argument, ReturnsError: true})
 		}
@@ -112,8 +133,20 @@ func (c *Call) AppendFields(fields []expr.Expr) []expr.Expr {
 	return fields
 }
 
+func replaceColumns(root expr.Expr, replace func(*expr.Column) expr.Expr) expr.Expr {
+	return expr.Rewrite(root, func(node expr.Expr) expr.Expr {
+		if column, isColumn := node.(*expr.Column); isColumn {
+			return replace(column)
+		}
+		return nil
+	})
+}
+
 func (c *Call) getArgument(p *partition, rowIndex, argumentIndex int) (value types.Datum, err error) {
 	row := p.getRow(rowIndex)
+	if argument := c.volatileArguments[argumentIndex]; argument != nil {
+		return argument.Eval(p.context, row)
+	}
 	if field := c.errorFields[argumentIndex]; field > 0 {
 		err = logical.GetCaughtError(row[field])
 	}
@@ -225,18 +258,4 @@ func (c *Call) aggregateFrame(ctx *expr.Context, p *partition, state *frameState
 		return types.Null, err
 	}
 	return state.accumulator.GetResult()
-}
-
-// IgnoresLaterRows reports whether the result for a row of a window without ORDER BY depends on no row after it.
-func (c *Call) IgnoresLaterRows() bool {
-	switch c.Name {
-	case "row_number", "rank", "dense_rank":
-		return true
-	case "percent_rank", "cume_dist", "ntile", "lead":
-		return false
-	case "lag":
-		offset, isConstant := c.Arguments[1].(*expr.Constant)
-		return isConstant && !offset.Value.IsNull() && offset.Value.Int() >= 0
-	}
-	return !c.Frame.HasPeers && (c.Frame.End == Preceding || c.Frame.End == CurrentRow) || c.Name == "first_value" && c.Frame.Start == Unbounded
 }

@@ -38,15 +38,24 @@ type Scan struct {
 // NewRelation returns the relation of the complete scan.
 func (s *Scan) NewRelation() *logical.Relation {
 	step := &plan.Generate{Generator: s, Slots: slices.Clone(s.Slots)}
+	relation := &logical.Relation{Generate: step, Arguments: []expr.Expr{s.Rows}}
 	for _, call := range s.Calls {
 		step.Slots = append(step.Slots, call.Slot)
+		for _, argument := range call.volatileArguments {
+			if argument != nil {
+				// The optimizer must see the functions, but the fields are no slots.
+				withoutFields := replaceColumns(argument, func(column *expr.Column) expr.Expr { return expr.NewConstant(types.Null, column.Type()) })
+				relation.Arguments = append(relation.Arguments, withoutFields)
+			}
+		}
 	}
-	return &logical.Relation{Generate: step, Arguments: []expr.Expr{s.Rows}}
+	return relation
 }
 
 // partition is the rows of one partition, and a position in them.
 type partition struct {
 	*Scan
+	context         *expr.Context
 	fields          []types.Datum
 	rowCount, index int
 	// The rows from peerStart up to peerEnd are the peers of the current row, and peer group number peerGroup.
@@ -83,7 +92,7 @@ func (s *Scan) Start(ctx *expr.Context, input []types.Datum) (func([]types.Datum
 	if err != nil {
 		return nil, err
 	}
-	p := &partition{Scan: s, rowCount: int(expr.CountElements(packed)), index: -1}
+	p := &partition{Scan: s, context: ctx, rowCount: int(expr.CountElements(packed)), index: -1}
 	p.sizeBytes = len(packed.Bytes()) + p.rowCount*s.FieldCount*types.DatumSize
 	if err := ctx.Reserve(p.sizeBytes); err != nil {
 		return nil, err
