@@ -56,3 +56,15 @@ SELECT id, CASE WHEN id = 99 THEN (SELECT id FROM posts WHERE author = s.id) END
 SELECT CASE rank WHEN 1 THEN (SELECT count(*) FROM posts WHERE author = rank) ELSE sum((SELECT max(id) FROM posts WHERE editor = s.id)) END FROM samples s GROUP BY rank ORDER BY rank;
 SELECT id, is_even FROM (SELECT id, editor, score, posted_at % 2 = 0 AS is_even FROM posts) p WHERE editor = 2 AND NOT is_even AND (is_even OR score > 1) ORDER BY id;
 DROP TABLE samples, follows, posts;
+
+-- A series of integers finds the value of an enclosing query without a search.
+CREATE TABLE pl_numbers (id int PRIMARY KEY, value bigint);
+INSERT INTO pl_numbers VALUES (1, NULL), (2, -7), (3, 0), (4, 1), (5, 4), (6, 5), (7, 10), (8, 13), (9, 9223372036854775807), (10, -9223372036854775808), (11, 4294967297);
+SELECT id, value IN (SELECT generate_series(1, 10, 3)), value NOT IN (SELECT generate_series(13, -7, -4)), value IN (SELECT generate_series(5, 1)), value IN (SELECT generate_series(1, NULL)) FROM pl_numbers;
+SELECT id FROM pl_numbers WHERE value IN (SELECT generate_series('-9223372036854775808'::bigint, 9223372036854775807, 6148914691236517205));
+SELECT id FROM pl_numbers WHERE value IN (SELECT generate_series(0, '-9223372036854775808'::bigint, '-9223372036854775808'::bigint));
+SELECT id, (SELECT n * 2 FROM generate_series(id - 3, id) n WHERE value = n), (SELECT position FROM generate_series(4, 6) WITH ORDINALITY s (n, position) WHERE n = id) FROM pl_numbers;
+SELECT id FROM pl_numbers WHERE EXISTS (SELECT FROM generate_series(id, 2) n WHERE n = 10 / (id - 3));
+SELECT id FROM pl_numbers WHERE id + 1 IN (SELECT n FROM generate_series(1, 9) n WHERE n % 2 = 0);
+SELECT id FROM pl_numbers WHERE id IN (SELECT generate_series(1, 9) LIMIT 3);
+DROP TABLE pl_numbers;

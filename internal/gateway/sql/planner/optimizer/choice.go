@@ -32,6 +32,8 @@ type joinChoice struct {
 	mergeKeys []plan.SortKey
 	// filters are the conditions that path or child leaves to a Filter step.
 	filters []expr.Expr
+	// generator, if set, replaces that of a set-returning function.
+	generator plan.Generator
 	// matchLimit, if set, is the number of matches of each input row that can reach the result.
 	matchLimit expr.Expr
 }
@@ -129,6 +131,7 @@ func (g *joinGraph) chooseGeneratedRows(node *joinNode, conditions []expr.Expr) 
 		case *pgcatalog.Scan:
 			choice.rowCount = generator.EstimateRowCount(conditions)
 		case *setfunction.Group:
+			choice.generator = g.restrictSeries(generator, conditions)
 			if length := requireBuilt(generator.NewSeriesLength()); length != nil {
 				g.hasSeries = true
 				choice.rowCount = g.classify(probeCount, length).getCount(defaultGeneratedRowCount)
@@ -142,6 +145,37 @@ func (g *joinGraph) chooseGeneratedRows(node *joinNode, conditions []expr.Expr) 
 	choice.total, choice.isLongList = choice.rowCount*rowCost, node.inputs.IsEmpty() && choice.rowCount > maxSmallRowCount
 	choice.rowCount = max(choice.rowCount*g.estimateSelectivity(conditions, node.outputs), 1)
 	return choice
+}
+
+// restrictSeries returns a generator of only the value that a condition takes from an enclosing query, or nil. The estimate
+// of a subquery expects an early match, but a value without one would take a pass over the whole series.
+func (g *joinGraph) restrictSeries(group *setfunction.Group, conditions []expr.Expr) plan.Generator {
+	if slices.ContainsFunc(conditions, func(condition expr.Expr) bool { return g.getExpressionDependencies(condition)&afterJoins != 0 }) {
+		return nil
+	}
+	for _, condition := range conditions {
+		comparison, isComparison := condition.(*expr.Comparison)
+		if !isComparison || comparison.Operator != expr.Equal {
+			continue
+		}
+		for _, pair := range [][2]expr.Expr{{comparison.Left, comparison.Right}, {comparison.Right, comparison.Left}} {
+			if column, isColumn := pair[0].(*expr.Column); isColumn && expr.HasColumn(pair[1]) && g.readsOnlyOuterSlots(pair[1]) {
+				if restricted := group.WithSoughtValue(column.Slot, pair[1]); restricted != nil {
+					return restricted
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (g *joinGraph) readsOnlyOuterSlots(expression expr.Expr) bool {
+	for slot := range logical.GetInputSlots(expression).All() {
+		if _, isOwn := g.dependencies[slot]; isOwn || g.getSlotDependencies(slot) != 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // chooseSubqueryPlan plans the subquery of node to run for each input row.

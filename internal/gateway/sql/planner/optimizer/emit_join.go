@@ -1,6 +1,7 @@
 package optimizer
 
 import (
+	"cmp"
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/data/expr"
@@ -111,7 +112,7 @@ func (p *pipeline) emitJoin(choice *joinChoice, isFirst bool) {
 	case node.Values != nil:
 		p.add(node.Values)
 	case node.Generate != nil:
-		p.add(&plan.Generate{Generator: node.Generate.Generator, Slots: node.Generate.Slots, IsVolatile: node.IsVolatile()})
+		p.add(&plan.Generate{Generator: cmp.Or(choice.generator, node.Generate.Generator), Slots: node.Generate.Slots, IsVolatile: node.IsVolatile()})
 	case node.Join == plan.Inner && isFirst && !hasScalarAggregate(choice.child):
 		p.emitQuery(choice.child)
 	default:

@@ -61,6 +61,18 @@ func (g *Group) NewSeriesLength() (expr.Expr, error) {
 	return nil, nil
 }
 
+// WithSoughtValue returns a copy of g that may leave out the rows in which slot does not equal value. It returns
+// nil unless g is a series of integers, which can find that value without a search.
+func (g *Group) WithSoughtValue(slot int, value expr.Expr) *Group {
+	series, isSeries := g.functions[0].(*seriesFunction)
+	if !isSeries || !slices.Equal(g.slots, []int{slot}) || g.ordinality != nil || !series.advance.Type().IsInteger() || !value.Type().IsInteger() {
+		return nil
+	}
+	restricted := *series
+	restricted.sought = value
+	return &Group{functions: []Function{&restricted}, slots: g.slots}
+}
+
 func (g *Group) Start(ctx *expr.Context, row []types.Datum) (func(row []types.Datum) (bool, error), error) {
 	iterators := make([]valueIterator, len(g.functions))
 	for i, function := range g.functions {
@@ -91,6 +103,9 @@ func (g *Group) listArguments() (all []expr.Expr) {
 	for _, function := range g.functions {
 		_, arguments, _ := function.describe()
 		all = append(all, arguments...)
+		if series, isSeries := function.(*seriesFunction); isSeries && series.sought != nil {
+			all = append(all, series.sought)
+		}
 	}
 	return all
 }

@@ -17,6 +17,8 @@ type seriesFunction struct {
 	// advance adds slot 1 to slot 0.
 	advance expr.Expr
 	zero    types.Datum
+	// sought, unless nil, is the only value that the query needs.
+	sought expr.Expr
 }
 
 // NewSeries resolves a call of generate_series.
@@ -116,6 +118,15 @@ func (f *seriesFunction) start(ctx *expr.Context, row []types.Datum) (valueItera
 	if direction == 0 {
 		return nil, sqlerror.New(pgerrcode.InvalidParameterValue, "step size cannot equal zero")
 	}
+	if f.sought != nil {
+		// The query's own condition raises an error, if the series has a value.
+		if value, err := f.sought.Eval(ctx, row); err == nil {
+			if value.IsNull() || !containsInteger(values[0].Int(), last.Int(), values[2].Int(), value.Int()) {
+				return iterateValues(nil), nil
+			}
+			return iterateValues([]types.Datum{value}), nil
+		}
+	}
 	return func() (types.Datum, bool, error) {
 		current := state[0]
 		if current.IsNull() || compare(current, last)*direction > 0 {
@@ -129,6 +140,15 @@ func (f *seriesFunction) start(ctx *expr.Context, row []types.Datum) (valueItera
 		state[0] = next
 		return current, true, nil
 	}, nil
+}
+
+// containsInteger reports whether the series from first to last, with a step other than 0, has value.
+func containsInteger(first, last, step, value int64) bool {
+	// The distance can exceed the range of int64.
+	if step > 0 {
+		return first <= value && value <= last && uint64(value-first)%uint64(step) == 0
+	}
+	return last <= value && value <= first && uint64(first-value)%uint64(-step) == 0
 }
 
 // NewCallError returns the error for a call that cannot be resolved.
