@@ -6,4 +6,4 @@
 - **Fix:** The subquery reads the copy of the key that is NULL outside its set.
 - **Test:** `guards.sql` in `testing/differential`.
 - **Cost:** None.
-- **Remains:** 0A000 if a set-returning function or a shared WITH query inside it reads the key. `function_of_grouping_set_key_is_refused.py` in testing/knownbugs shows it.
+- **Later:** [Set-returning functions and shared WITH queries](bug-function-of-grouping-set-key-is-refused.md).

@@ -312,7 +312,7 @@ func (e *groupingExpansion) replaceKeys() error {
 	}
 	result.rewriteWindowInputs(replaceInExpression)
 	// The guard of a subquery and the operand before IN are definitions, which may read further subqueries.
-	visited := slices.Clone(result.ownSlots)
+	visited, sharedCopies := slices.Clone(result.ownSlots), map[*logical.SharedQuery]*logical.SharedQuery{}
 	visited.AddColumns(query.GroupKeys)
 	for !visited.ContainsAll(read) {
 		pending := slices.Clone(read)
@@ -330,11 +330,11 @@ func (e *groupingExpansion) replaceKeys() error {
 			}
 			keyInputs := logical.GetInputSlots(e.keys...)
 			if relation.Query != nil && inputs.Intersects(keyInputs) {
-				relation.Query = e.copyOfSlot.CopyQuery(relation.Query)
+				relation.Query = e.copyOfSlot.RenameInputs(relation.Query, sharedCopies)
 				inputs, _ = relation.GetSlots()
 			}
 			if inputs.Intersects(keyInputs) {
-				return sqlerror.NewUnsupported("a set-returning function or WITH query that reads a key of grouping sets")
+				return sqlerror.NewUnsupported("a subquery that reads only a part of a key of grouping sets")
 			}
 			read.AddAll(inputs)
 		}

@@ -92,3 +92,18 @@ SELECT set_config('app.code', 'a', true), (SELECT count(*) FROM ks_visible);
 DROP VIEW ks_visible;
 
 DROP TABLE ks_items, ks_comments;
+
+CREATE TABLE ks_parts (id int PRIMARY KEY, kind int);
+INSERT INTO ks_parts VALUES (1, 1), (2, 0), (3, 1), (4, 3);
+
+-- Functions and shared queries read a key that is NULL outside its grouping set.
+SELECT kind, (SELECT count(*) FROM generate_series(1, kind)), count(*) FROM ks_parts GROUP BY ROLLUP (kind) ORDER BY 1;
+SELECT kind, id, (SELECT sum(x * n) FROM unnest(ARRAY[kind, id, 7]) WITH ORDINALITY u (x, n)) FROM ks_parts GROUP BY CUBE (kind, id) ORDER BY 1, 2;
+SELECT kind, (WITH w AS (SELECT kind AS value LIMIT 1) SELECT a.value + b.value FROM w a, w b) FROM ks_parts GROUP BY ROLLUP (kind) ORDER BY 1;
+SELECT kind, (WITH w AS (SELECT generate_series(0, kind) AS value ORDER BY 1 DESC LIMIT 2), v AS (SELECT a.value + b.value AS value FROM w a, w b ORDER BY 1 LIMIT 3) SELECT sum(a.value * b.value) FROM v a, v b) FROM ks_parts GROUP BY ROLLUP (kind) ORDER BY 1;
+SELECT kind, (WITH RECURSIVE r AS (SELECT 0 AS n UNION ALL SELECT n + 1 FROM r WHERE n < kind) SELECT sum(n) FROM r) FROM ks_parts GROUP BY ROLLUP (kind) ORDER BY 1;
+SELECT kind, 1 IN (SELECT nullif(id, 2) FROM ks_parts WHERE id >= p.kind ORDER BY id LIMIT 2) FROM ks_parts p GROUP BY ROLLUP (kind) ORDER BY 1;
+SELECT kind, (SELECT sum(n) FROM (SELECT sum(kind + x) OVER (ORDER BY x) AS n FROM generate_series(1, 2) x) w) FROM ks_parts GROUP BY ROLLUP (kind) ORDER BY 1;
+SELECT kind FROM ks_parts GROUP BY ROLLUP (kind) HAVING NOT EXISTS (SELECT FROM generate_series(1, kind)) ORDER BY 1;
+WITH w AS (SELECT random() AS r) SELECT count(DISTINCT r) FROM (SELECT (SELECT r FROM w WHERE kind >= 0) FROM ks_parts GROUP BY ROLLUP (kind) UNION ALL TABLE w) u;
+DROP TABLE ks_parts;

@@ -14,10 +14,49 @@ func (r Renaming) renameGenerators(query *Query) {
 		if relation.Query != nil {
 			r.renameGenerators(relation.Query)
 		}
-		if original := relation.Generate; original != nil {
-			generator := &renamedGenerator{Generator: original.Generator, outputSlots: original.Slots, renaming: r}
-			relation.Generate = &plan.Generate{Generator: generator, Slots: mapSlice(original.Slots, r.GetSlot)}
-			relation.Arguments = mapSlice(relation.Arguments, r.Apply)
+		if relation.Generate != nil {
+			r.renameGenerator(relation)
+		}
+	}
+}
+
+func (r Renaming) renameGenerator(relation *Relation) {
+	original := relation.Generate
+	generator := &renamedGenerator{Generator: original.Generator, outputSlots: original.Slots, renaming: r}
+	relation.Generate = &plan.Generate{Generator: generator, Slots: mapSlice(original.Slots, r.GetSlot)}
+	relation.Arguments = mapSlice(relation.Arguments, r.Apply)
+}
+
+// RenameInputs is CopyQuery for a renaming of slots that query only reads. It also covers set-returning functions and
+// shared queries. sharedCopies keeps the copies of the latter, so that all their scans still read one evaluation.
+func (r Renaming) RenameInputs(query *Query, sharedCopies map[*SharedQuery]*SharedQuery) *Query {
+	result := r.CopyQuery(query)
+	r.renameRelationInputs(query, result, sharedCopies)
+	return result
+}
+
+func (r Renaming) renameRelationInputs(original, result *Query, sharedCopies map[*SharedQuery]*SharedQuery) {
+	for index, relation := range result.Relations {
+		inputs, _ := original.Relations[index].GetSlots()
+		oldSlots := slices.Collect(inputs.All())
+		newSlots := mapSlice(oldSlots, r.GetSlot)
+		switch {
+		case slices.Equal(oldSlots, newSlots):
+			// A later use of a WITH query can still replace the original by a shared scan.
+			relation.Query = original.Relations[index].Query
+		case relation.Query != nil:
+			r.renameRelationInputs(original.Relations[index].Query, relation.Query, sharedCopies)
+		case relation.Generate != nil:
+			r.renameGenerator(relation)
+		case relation.Shared != nil:
+			source := relation.Shared.Source
+			if sharedCopies[source] == nil {
+				copied := *source
+				copied.Query, copied.Inputs = r.RenameInputs(source.Query, sharedCopies), nil
+				copied.Inputs.Add(newSlots...)
+				sharedCopies[source] = &copied
+			}
+			relation.Shared.Source = sharedCopies[source]
 		}
 	}
 }
