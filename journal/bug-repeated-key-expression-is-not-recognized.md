@@ -8,4 +8,4 @@
   WHERE. A primary key in all grouping sets determines its table.
 - **Test:** `keys.sql` in `testing/differential`.
 - **Cost:** None that was measured.
-- **Remains:** Two occurrences of a subquery must be spelled alike. `group_key_with_other_spelling_is_refused.py` in testing/knownbugs shows it.
+- **Later:** [Occurrences may differ in their qualifiers](bug-group-key-with-other-spelling-is-refused.md).

@@ -125,7 +125,9 @@ func (b *binder) bindAggregateOrder(s *scope, node *pg.FuncCall, arguments []exp
 
 // bindAggregateKey binds a key of ORDER BY. With DISTINCT, one that repeats an argument with a subquery is that argument.
 func (b *binder) bindAggregateKey(s *scope, node *pg.FuncCall, arguments []expr.Expr, key *pg.Node) (expr.Expr, error) {
-	index := slices.IndexFunc(node.Args, func(argument *pg.Node) bool { return areEqualMessages(argument.ProtoReflect(), key.ProtoReflect()) })
+	index := slices.IndexFunc(node.Args, func(argument *pg.Node) bool {
+		return b.spellings.areEqualMessages(argument.ProtoReflect(), key.ProtoReflect())
+	})
 	if !node.AggDistinct || index < 0 || len(arguments) != len(node.Args) || !containsNode(func(part *pg.Node) bool { return part.GetSubLink() != nil }, key) {
 		return b.bindExpression(s, key)
 	}

@@ -69,6 +69,7 @@ type binder struct {
 	// assignedTypes is nil unless the binder is to find the types of the quoted literals that are its keys.
 	assignedTypes assignedTypes
 	repetitions   []repetition
+	spellings     spellings
 	// deferredColumns has the columns whose errors the arguments of windows have deferred.
 	deferredColumns []deferredColumn
 	// defaults has the bound defaults of the target table, by position.

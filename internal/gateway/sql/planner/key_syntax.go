@@ -19,6 +19,7 @@ type keySyntax struct {
 	// hasMergeableKey reports that a group key is a cast or a condition, which an enclosing expression could absorb.
 	hasMergeableKey bool
 	repeatedKeys    []*repeatedKey
+	spellings       spellings
 }
 
 // repeatedKey has a subquery or a volatile call, and occurs several times. It is bound once.
@@ -32,7 +33,8 @@ type repeatedKey struct {
 // repetition is an occurrence of a repeatedKey that was not bound, and the one that was.
 type repetition struct{ node, original *pg.Node }
 
-func analyzeKeySyntax(node *pg.SelectStmt) (result keySyntax) {
+func analyzeKeySyntax(node *pg.SelectStmt, known spellings) (result keySyntax) {
+	result.spellings = known
 	var keys []*pg.Node
 	for _, element := range node.GroupClause {
 		result.hasGroupingSets = result.hasGroupingSets || element.GetGroupingSet() != nil
@@ -46,7 +48,7 @@ func analyzeKeySyntax(node *pg.SelectStmt) (result keySyntax) {
 	clauses := slices.Concat(node.TargetList, node.GroupClause, node.DistinctClause, node.SortClause, []*pg.Node{node.HavingClause})
 	for _, key := range keys {
 		isRepetition := func(other *pg.Node) bool {
-			return other != key && areEqualMessages(other.ProtoReflect(), key.ProtoReflect())
+			return other != key && known.areEqualMessages(other.ProtoReflect(), key.ProtoReflect())
 		}
 		if containsNode(isSubqueryOrVolatile, key) && containsNode(isRepetition, clauses...) {
 			result.repeatedKeys = append(result.repeatedKeys, &repeatedKey{node: key})
@@ -101,8 +103,11 @@ func containsNode(matches func(*pg.Node) bool, roots ...*pg.Node) (isFound bool)
 	return isFound
 }
 
-// areEqualMessages compares two syntax trees apart from their locations.
-func areEqualMessages(left, right protoreflect.Message) bool {
+// areEqualMessages compares two syntax trees apart from their locations and the known redundant qualifiers.
+func (known spellings) areEqualMessages(left, right protoreflect.Message) bool {
+	if first, isReference := left.Interface().(*pg.ColumnRef); isReference && known.areSameColumn(first, right.Interface().(*pg.ColumnRef)) {
+		return true
+	}
 	areEqual := true
 	compareField := func(field protoreflect.FieldDescriptor, _ protoreflect.Value) bool {
 		first, second := left.Get(field), right.Get(field)
@@ -111,11 +116,11 @@ func areEqualMessages(left, right protoreflect.Message) bool {
 		case field.Message() == nil:
 			areEqual = first.Equal(second)
 		case !field.IsList():
-			areEqual = left.Has(field) && right.Has(field) && areEqualMessages(first.Message(), second.Message())
+			areEqual = left.Has(field) && right.Has(field) && known.areEqualMessages(first.Message(), second.Message())
 		default:
 			areEqual = first.List().Len() == second.List().Len()
 			for i := 0; areEqual && i < first.List().Len(); i++ {
-				areEqual = areEqualMessages(first.List().Get(i).Message(), second.List().Get(i).Message())
+				areEqual = known.areEqualMessages(first.List().Get(i).Message(), second.List().Get(i).Message())
 			}
 		}
 		return areEqual
@@ -131,7 +136,7 @@ func areEqualMessages(left, right protoreflect.Message) bool {
 func (s *scope) findRepeatedKey(node *pg.Node) *repeatedKey {
 	for _, key := range s.repeatedKeys {
 		// An occurrence that is being bound has no value yet.
-		if s.matchesKeys && s.block == s.query && areEqualMessages(key.node.ProtoReflect(), node.ProtoReflect()) {
+		if s.matchesKeys && s.block == s.query && s.spellings.areEqualMessages(key.node.ProtoReflect(), node.ProtoReflect()) {
 			if key.first == node && key.value == nil {
 				return nil
 			}
@@ -145,6 +150,7 @@ func (s *scope) findRepeatedKey(node *pg.Node) *repeatedKey {
 func (b *binder) bindRepeatedKey(s *scope, key *repeatedKey, node *pg.Node) (_ expr.Expr, err error) {
 	if key.value != nil {
 		b.repetitions = append(b.repetitions, repetition{node, key.first})
+		b.spellings.recordRepetition(node, key.first)
 		for node.GetTypeCast() != nil {
 			node = node.GetTypeCast().Arg
 		}

@@ -23,12 +23,15 @@ func (b *binder) setLegacy(isLegacy bool) *binder {
 // bindWithRules binds a statement with one variant of each function throughout, so that lower(email) = lower($1) uses
 // its index and finds the rows that the index does.
 func bindWithRules(schema *catalog.Catalog, node *pg.Node, options Options) (b *binder, statement *Statement, query *logical.Query, err error) {
-	bind := func(rules expr.LegacyRules, hasLegacySyntax bool) (err error) {
-		b, statement = newBinder(schema, options), &Statement{}
-		b.hasLegacySyntax = b.hasLegacySyntax || hasLegacySyntax
-		b.legacyRules |= rules
-		query, err = b.bindStatement(node, statement)
-		return err
+	bind := func(rules expr.LegacyRules, hasLegacySyntax bool) error {
+		return bindWithSpellings(node, func(known spellings) (err error) {
+			b, statement = newBinder(schema, options), &Statement{}
+			b.spellings = known
+			b.hasLegacySyntax = b.hasLegacySyntax || hasLegacySyntax
+			b.legacyRules |= rules
+			query, err = b.bindStatement(node, statement)
+			return err
+		})
 	}
 	rules := expr.NoLegacyRules
 	if schema.UsesLegacyFunctions() {

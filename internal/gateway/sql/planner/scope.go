@@ -211,6 +211,7 @@ func (b *binder) bindColumnReference(s *scope, node *pg.ColumnRef) (expr.Expr, e
 		return nil, err
 	}
 	if value != nil {
+		b.spellings.recordReference(s, node, value)
 		return b.markLocation(value, node.Location), nil
 	}
 	if len(names) > 1 {

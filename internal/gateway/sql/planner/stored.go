@@ -223,10 +223,16 @@ func DefineView(ctx *expr.Context, schema *catalog.Catalog, query *pg.Node, colu
 }
 
 func defineView(ctx *expr.Context, schema *catalog.Catalog, query *pg.Node, columnNames []string, isLegacy bool) (*catalog.View, []catalog.Dependency, error) {
-	b := newBinder(schema, Options{Memory: ctx.Memory, IsLegacy: isLegacy})
-	b.stored, query = &storedText{isBeingDefined: true}, proto.CloneOf(query)
-	b.trackLiterals(query)
-	bound, err := b.bindResolvedSelect(newScope(nil), query.GetSelectStmt())
+	var b *binder
+	var bound *boundSelect
+	query = proto.CloneOf(query)
+	err := bindWithSpellings(query, func(known spellings) (err error) {
+		b = newBinder(schema, Options{Memory: ctx.Memory, IsLegacy: isLegacy})
+		b.stored, b.spellings = &storedText{isBeingDefined: true}, known
+		b.trackLiterals(query)
+		bound, err = b.bindResolvedSelect(newScope(nil), query.GetSelectStmt())
+		return err
+	})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -93,8 +93,25 @@ DROP VIEW ks_visible;
 
 DROP TABLE ks_items, ks_comments;
 
+-- A repeated key may differ in its qualifiers.
 CREATE TABLE ks_parts (id int PRIMARY KEY, kind int);
 INSERT INTO ks_parts VALUES (1, 1), (2, 0), (3, 1), (4, 3);
+SELECT (SELECT max(o.id) FROM ks_parts o WHERE o.kind = p.kind), count(*) FROM ks_parts p GROUP BY (SELECT max(id) FROM ks_parts o WHERE kind = p.kind) ORDER BY 1;
+SELECT (SELECT max(o.id) FROM ks_parts o WHERE o.kind = p.kind + 1), count(*) FROM ks_parts p GROUP BY (SELECT max(id) FROM ks_parts o WHERE kind = p.kind + 1) ORDER BY 1;
+SELECT (SELECT max(o.id) FROM ks_parts o WHERE o.kind = p.kind + 2), count(*) FROM ks_parts p GROUP BY (SELECT max(id) FROM ks_parts o WHERE kind = p.kind + 1) ORDER BY 1;
+SELECT (SELECT max(o.id) FROM ks_parts o WHERE o.kind = p.kind), count(*) FROM ks_parts p GROUP BY (SELECT max(id) FROM ks_parts o WHERE o.kind = kind) ORDER BY 1;
+SELECT (SELECT kind), count(*) FROM ks_parts p GROUP BY ROLLUP ((SELECT p.kind)) HAVING (SELECT kind) > 0 ORDER BY (SELECT p.kind);
+SELECT (SELECT p.kind), count(*) FROM ks_parts p GROUP BY (SELECT kind) ORDER BY (SELECT kind);
+SELECT DISTINCT (SELECT kind) FROM ks_parts p ORDER BY (SELECT p.kind);
+SELECT DISTINCT ON ((SELECT kind)) id FROM ks_parts p ORDER BY (SELECT p.kind), id;
+SELECT (SELECT a.kind), count(*) FROM ks_parts a JOIN ks_parts b USING (id) GROUP BY (SELECT b.kind);
+SELECT (SELECT kind), count(*) FROM ks_parts a FULL JOIN ks_parts b USING (kind) GROUP BY (SELECT b.kind);
+SELECT (SELECT nothing.kind), count(*) FROM ks_parts p GROUP BY (SELECT kind);
+SELECT (SELECT size), sum(total) FROM (SELECT (SELECT kind) AS size, count(*) AS total FROM ks_parts p GROUP BY (SELECT p.kind)) g GROUP BY (SELECT g.size) ORDER BY 1;
+CREATE VIEW ks_kinds AS SELECT (SELECT max(o.id) FROM ks_parts o WHERE o.kind = p.kind), count(*) FROM ks_parts p GROUP BY (SELECT max(id) FROM ks_parts o WHERE kind = p.kind);
+SELECT * FROM ks_kinds ORDER BY 1;
+SELECT (SELECT max), count(*) FROM ks_kinds;
+DROP VIEW ks_kinds;
 
 -- Functions and shared queries read a key that is NULL outside its grouping set.
 SELECT kind, (SELECT count(*) FROM generate_series(1, kind)), count(*) FROM ks_parts GROUP BY ROLLUP (kind) ORDER BY 1;
