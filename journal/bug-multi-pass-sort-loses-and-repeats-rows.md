@@ -11,4 +11,4 @@
 - **Cost:** One hash and 4 bytes for each such group, and another order of groups that have no ORDER BY. Not timed.
 - **Rejected:** Refusing the outer passes gives 53200 for queries that fit. Remembering the first division fails when a later pass
   has less memory.
-- **No promise broken:** Nested passes multiply the reads. That costs only time, and each step stays within its 32 passes.
+- **Remains:** [Nested passes multiply the reads](bug-nested-passes-multiply-reads.md).
