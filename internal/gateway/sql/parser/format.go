@@ -119,6 +119,10 @@ func (f *formatter) correctMessage(message proto.Message) {
 	case *pg.TypeName:
 		for _, modifier := range message.Typmods {
 			f.isBare[modifier] = true
+			// Earlier releases bind only integers, so stored text has no other form. A tree that this changes is refused.
+			if value, err := ParseTypeModifier(modifier); err == nil {
+				modifier.Node = pg.MakeAConstIntNode(int64(value), -1).Node
+			}
 		}
 		// pg_catalog.bpchar would become char, which is char(1).
 		if names := message.Names; len(names) == 2 && names[1].GetString_().GetSval() == "bpchar" && len(message.Typmods) == 0 {

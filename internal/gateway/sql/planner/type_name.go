@@ -7,6 +7,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 )
 
 // BindType resolves a type name with its modifiers. schema may be nil if the type is built in.
@@ -20,11 +21,11 @@ func (b *binder) bindType(name *pg.TypeName) (types.Type, error) {
 	}
 	modifiers := make([]int32, len(name.Typmods))
 	for i, node := range name.Typmods {
-		integer := node.GetAConst().GetIval()
-		if integer == nil {
-			return types.Unknown, newError(name.Location, pgerrcode.SyntaxError, "type modifiers must be integer constants")
+		modifier, err := parser.ParseTypeModifier(node)
+		if err != nil {
+			return types.Unknown, addPosition(err, name.Location)
 		}
-		modifiers[i] = integer.Ival
+		modifiers[i] = modifier
 	}
 	result, err := b.lookupType(name, modifiers)
 	if err != nil {

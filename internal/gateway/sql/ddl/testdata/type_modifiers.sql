@@ -1,0 +1,12 @@
+SELECT 12.55::numeric(5,'0');
+SELECT 12.55::numeric(5,'1');
+SELECT 12.55::numeric(' 5 ','-1'), 12.55::numeric(5,"1");
+SELECT 1::numeric(5,'a');
+SELECT 1::numeric(5,a);
+SELECT 1::numeric(5,1.5);
+SELECT 1::numeric(5,99999999999);
+SELECT 1::numeric(5,NULL);
+SELECT 1::numeric(5,1+1);
+CREATE TABLE rounded (a numeric('5','1'));
+INSERT INTO rounded VALUES (1.26) RETURNING *;
+DROP TABLE rounded;
