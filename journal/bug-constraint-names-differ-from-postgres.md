@@ -11,3 +11,4 @@
 - **Rejected:** Deriving every name: a repeated `DROP CONSTRAINT IF EXISTS t_c_not_null`, meant for a temporary CHECK, would drop the NOT NULL.
 - **Remains:** Two named keys with the same columns both exist. Merging them was [undone](bug-table-restore-refuses-earlier-foreign-key.md), since psql then lost one from a dump of d01c3c0.
   `constraint_names_differ_from_postgres.py` in testing/knownbugs shows it.
+- **Why it stays:** A dump of d01c3c0 has the same statement and sets nothing before it, so a gateway cannot tell its load by psql from a new definition.

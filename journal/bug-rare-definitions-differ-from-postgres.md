@@ -15,3 +15,4 @@
   changes. A dump follows the table with `ALTER SEQUENCE ... AS`. A value that does not fit the column gives 22003, where PostgreSQL 18 stores
   it without an error. At version 2, `AS` has no effect on such a sequence. The tests are `rare_definitions.sql`, `TestIdentityValueBeyondColumnTypeIsRefused`
   and `TestTypesOfIdentitySequencesAreRestored`, and the cost is one field in the descriptor.
+- **Why the key stays accepted:** A dump of d01c3c0 has the same statement and sets nothing before it, so a gateway cannot tell its load by psql from a new definition.
