@@ -11,7 +11,7 @@ var omittedColumns = map[string]string{
 	"pg_attrdef":      "oid",
 	"pg_attribute":    "attbyval attalign atthasmissing attislocal attinhcount attoptions attfdwoptions attmissingval",
 	"pg_auth_members": "oid",
-	"pg_class": `relfilenode relpages relallvisible relallfrozen relisshared relhassubclass relispopulated relrewrite relfrozenxid
+	"pg_class": `relfilenode relallvisible relallfrozen relisshared relhassubclass relispopulated relrewrite relfrozenxid
 		relminmxid`,
 	"pg_collation":   "collowner collversion",
 	"pg_constraint":  "conenforced conperiod conpfeqop conppeqop conffeqop confdelsetcols conexclop conbin",

@@ -16,7 +16,7 @@ func TestSystemQueries(t *testing.T) {
 func TestOmittedColumnsAreUnsupported(t *testing.T) {
 	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
 	client.Expect("SELECT unit FROM pg_settings", "ERROR 0A000")
-	client.Expect("SELECT (SELECT relpages) FROM pg_class JOIN pg_index ON indrelid = oid", "ERROR 0A000")
+	client.Expect("SELECT (SELECT relallvisible) FROM pg_class JOIN pg_index ON indrelid = oid", "ERROR 0A000")
 	client.Expect("SELECT t.is_typed FROM information_schema.tables t", "ERROR 0A000")
 	client.Expect("SELECT unit FROM pg_class pg_settings", "ERROR 42703")
 	client.Expect("CREATE SEQUENCE tables; SELECT is_typed FROM tables", "CREATE SEQUENCE\nERROR 42703")

@@ -39,7 +39,7 @@ var relations = map[string]*Relation{
 		listLocks, describeLock),
 
 	"pg_class": newTableRelation(`*oid oid, *relname text, relnamespace oid $schema_oid, reltype oid 0, reloftype oid 0,
-		relowner oid $owner_oid, relam oid 0, reltablespace oid 0,
+		relowner oid $owner_oid, relam oid 0, reltablespace oid 0, relpages int4 0,
 		reltuples float4 -1, reltoastrelid oid 0, relhasindex bool f, relpersistence text p, relkind text, relnatts int2, relchecks int2 0,
 		relhasrules bool f, relhastriggers bool f, relrowsecurity bool f, relforcerowsecurity bool f, relreplident text d, relispartition bool f,
 		relacl text[] $acl, reloptions text[], relpartbound text`, listTableAndIndexes, describeClass),

@@ -266,6 +266,9 @@ func (b *binder) bindArray(s *scope, node *pg.A_ArrayExpr, elementType types.Typ
 const maxSubscriptCount = 128
 
 func (b *binder) bindSubscript(s *scope, node *pg.A_Indirection) (expr.Expr, error) {
+	if field, err := b.bindFieldSelection(s, node); field != nil || err != nil {
+		return field, err
+	}
 	value, err := b.bindExpression(s, node.Arg)
 	for i := 0; i < len(node.Indirection) && err == nil; i++ {
 		indices := node.Indirection[i].GetAIndices()
@@ -324,8 +327,8 @@ func (b *binder) bindFunctionCall(s *scope, node *pg.FuncCall) (expr.Expr, error
 		return nil, sqlerror.Newf(pgerrcode.WrongObjectType, "window function %s requires an OVER clause", name)
 	case node.FuncVariadic:
 		return nil, sqlerror.NewUnsupported("VARIADIC")
-	case getLastString(node.Funcname) == "_pg_expandarray":
-		return nil, sqlerror.NewUnsupported("_pg_expandarray, which returns a composite type,")
+	case isArrayExpansion(node):
+		return b.bindRecordTarget(s, node)
 	case expr.IsAggregate(name):
 		return b.bindAggregate(s, node, name)
 	case isSetFunction(node):

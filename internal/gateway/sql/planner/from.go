@@ -55,7 +55,7 @@ func (b *binder) bindFromItem(s *scope, node *pg.Node) ([]*source, error) {
 		item, err = b.bindRelationName(s, typed.RangeVar)
 		alias = typed.RangeVar.Alias
 	case *pg.Node_RangeSubselect:
-		outer, bindSubquery := s, b.bindDerivedTable
+		outer, bindSubquery := s, b.bindSubqueryWithRecords
 		if !typed.RangeSubselect.Lateral {
 			outer = s.withSources(nil)
 		}
@@ -265,6 +265,9 @@ func takeUsingColumn(columns *[]target, name, side string) (expr.Expr, error) {
 	index := slices.IndexFunc(*columns, isMatch)
 	if index < 0 {
 		return nil, newError(noLocation, pgerrcode.UndefinedColumn, `column "%s" specified in USING clause does not exist in %s table`, name, side)
+	}
+	if (*columns)[index].fields != nil {
+		return nil, newRecordError(noLocation)
 	}
 	value := (*columns)[index].value
 	*columns = slices.Delete(*columns, index, index+1)

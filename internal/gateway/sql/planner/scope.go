@@ -56,6 +56,8 @@ type scope struct {
 	block        *logical.Query
 	sources      []*source
 	commonTables []*commonTable
+	// subqueryRecords has the calls of _pg_expandarray that are columns of the subquery with this parent, and their fields once bound.
+	subqueryRecords map[*pg.FuncCall][]target
 	// clause names the clause if it forbids aggregates, and is empty otherwise.
 	clause string
 	// allowsSetFunctions is set in the select list.
@@ -105,6 +107,8 @@ type target struct {
 	name     string
 	value    expr.Expr
 	location int32
+	// fields is set for a record of _pg_expandarray, whose value must not be read.
+	fields []target
 }
 
 func newScope(parent *scope) *scope {
@@ -160,6 +164,9 @@ func findColumn(sources []*source, name string, location int32) (expr.Expr, erro
 			}
 			if found != nil {
 				return nil, newError(location, pgerrcode.AmbiguousColumn, `column reference "%s" is ambiguous`, name)
+			}
+			if column.fields != nil {
+				return nil, newRecordError(location)
 			}
 			found = column.value
 		}
@@ -284,6 +291,9 @@ func (b *binder) expandStar(s *scope, node *pg.ColumnRef) ([]target, error) {
 	var targets []target
 	for _, item := range sources {
 		for _, column := range item.columns {
+			if column.fields != nil {
+				return nil, newRecordError(node.Location)
+			}
 			targets = append(targets, target{name: column.name, value: b.markLocation(column.value, node.Location), location: node.Location})
 		}
 	}

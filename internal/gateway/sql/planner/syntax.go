@@ -147,6 +147,9 @@ func (b *binder) deriveColumnName(node *pg.Node) (name string, isStrong bool) {
 	case *pg.Node_GroupingFunc:
 		return "grouping", true
 	case *pg.Node_AIndirection:
+		if field := getLastString(node.AIndirection.Indirection); field != "" {
+			return field, true
+		}
 		return b.deriveColumnName(node.AIndirection.Arg)
 	case *pg.Node_CollateClause:
 		return b.deriveColumnName(node.CollateClause.Arg)

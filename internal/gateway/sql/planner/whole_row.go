@@ -63,6 +63,9 @@ func (b *binder) convertRowToJSON(item *source) (expr.Expr, error) {
 		columns = item.columns
 	}
 	for _, column := range columns {
+		if column.fields != nil {
+			return nil, newRecordError(noLocation)
+		}
 		operands = append(operands, expr.NewConstant(types.NewText(column.name), types.Text), column.value)
 	}
 	b.expressionCount += len(operands)

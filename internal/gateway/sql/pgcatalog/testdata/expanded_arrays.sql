@@ -1,0 +1,12 @@
+CREATE TABLE shipments (a int, b int, tags text[], PRIMARY KEY (b, a));
+INSERT INTO shipments VALUES (1, 1, '{p,NULL,q}'), (2, 2, '{}'), (3, 3, NULL), (4, 4, '{p}');
+SELECT r.attname, r.n FROM (SELECT attname, attnum, (information_schema._pg_expandarray(indkey)).n, information_schema._pg_expandarray(indkey) AS keys FROM pg_index JOIN pg_attribute ON attrelid = indrelid WHERE indrelid = 'shipments'::regclass) r WHERE r.attnum = (r.keys).x ORDER BY 2;
+SELECT attname, (i.keys).n FROM pg_attribute JOIN (SELECT indrelid, information_schema._pg_expandarray(indkey) AS keys FROM pg_index) i ON attnum = (i.keys).x AND attrelid = indrelid WHERE attrelid = 'shipments'::regclass ORDER BY n;
+SELECT a, (information_schema._pg_expandarray(tags)).x, (information_schema._pg_expandarray(tags)).n, generate_series(1, 2) FROM shipments ORDER BY 1, 3, 4;
+SELECT s.a, (e.tag).x, (e.tag).n FROM shipments s LEFT JOIN (SELECT a, information_schema._pg_expandarray(tags) AS tag FROM shipments) e USING (a) ORDER BY 1, 3;
+SELECT a, (e.tag).n FROM shipments, LATERAL (SELECT information_schema._pg_expandarray(tags) LIMIT 2) e (tag) ORDER BY 1, 2;
+SELECT (e.tag).n, count((e.tag).x) FROM (SELECT information_schema._pg_expandarray(tags) AS tag FROM shipments) e GROUP BY ROLLUP (1) ORDER BY 1;
+SELECT (e.tag).n, total FROM (SELECT information_schema._pg_expandarray(tags) AS tag, (SELECT count(*) FROM shipments) AS total FROM shipments) e ORDER BY 1;
+SELECT (e.tag).n, count(*) FROM (SELECT information_schema._pg_expandarray(tags) AS tag FROM shipments) e;
+SELECT (information_schema._pg_expandarray(tags)).y FROM shipments;
+DROP TABLE shipments;
