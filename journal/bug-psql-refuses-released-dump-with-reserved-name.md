@@ -7,3 +7,4 @@
 - **Test:** `TestObjectsThatPostgresRefusesAreRestoredAndReported`, `TestOwnedSequenceKeepsItsSchemaAndOwner`, `TestRestoreOfUnqualifiedSystemRelationName`.
 - **Not fixed:** For the two names, psql needs `SET ordex.dump_mode = on`, which is an upgrade step and the error's hint. `ordex restore` needs nothing. A server cannot tell an old dump from a migration, since psql drops the header line. `psql_refuses_released_dump_with_reserved_name.py` in testing/knownbugs shows it.
 - **Failed attempt:** Accepting the names again, with a warning from `ordex dump`, let every new schema break the promise that PostgreSQL loads a dump.
+- **Cost:** None for the open part, since nothing changed.
