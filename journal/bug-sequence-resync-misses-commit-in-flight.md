@@ -7,4 +7,4 @@
 - **Test:** `TestResetOfSequenceIsOrderedWithItsUsers`, `TestFirstCommitOfSetvalAndOpenUserWins`, `TestUserOfPausedGatewayFailsAfterRestartOfItsSequence`.
 - **Cost:** A field in the commit, used from cluster version 3. The entry of a reset sequence stays in the catalog until the sequence is dropped. A user that outlasts the wait now gets the 40001, where the migration did.
 - **Rejected:** Listing the entry among the tables of a commit needs no new field, but an entry for every sequence. Requiring no writes of the tables that were read would fail the migration beside any UPDATE.
-- **Remains:** Until `admin upgrade` the list is the only protection, so its code stays. [Meta's leader covers this case there](bug-sequence-resync-misses-commit-in-flight-at-version-2.md).
+- **Remains:** Until `admin upgrade` the list is the only protection, so its code stays, and so does this case.

@@ -58,12 +58,6 @@ func (t *gatewayTracker) getPin(gatewayID uint64) pin {
 	return last
 }
 
-// isRegistered reports whether getConns has included the gateway ever since it got registrationID.
-func (t *gatewayTracker) isRegistered(gatewayID, registrationID uint64) bool {
-	last := t.getPin(gatewayID)
-	return registrationID != 0 && last.registrationID == registrationID && last.oldestSnapshot != math.MaxUint64
-}
-
 func (t *gatewayTracker) isAbandoned(transaction *metapb.TransactionRef, now time.Time) bool {
 	last := t.getPin(transaction.GatewayId)
 	return now.Sub(last.receivedAt) > abandonTimeout || transaction.Snapshot < last.oldestSnapshot

@@ -18,11 +18,11 @@ const leadershipPollTimeout = 500 * time.Millisecond
 
 func (s *server) registerHandlers() {
 	for _, method := range []transport.Method{
-		metapb.MethodReserveCounter, metapb.MethodEditRanges, metapb.MethodBeginMoves, metapb.MethodBeginJob, metapb.MethodUpdateJob,
+		metapb.MethodCommit, metapb.MethodReserveCounter,
+		metapb.MethodEditRanges, metapb.MethodBeginMoves, metapb.MethodBeginJob, metapb.MethodUpdateJob,
 	} {
-		s.node.HandleAsyncCall(method, func(request []byte, responder transport.Responder) { s.logRequest(method, request, responder.Reply) })
+		s.node.HandleAsyncCall(method, func(request []byte, responder transport.Responder) { s.logRequest(method, request, responder) })
 	}
-	s.node.HandleAsyncCall(metapb.MethodCommit, s.handleCommit)
 	s.node.HandleAsyncCall(metapb.MethodSnapshot, s.handleSnapshot)
 	s.node.HandleStream(metapb.MethodStreamView, s.streamView)
 	s.node.HandleAsyncCall(metapb.MethodWitness, s.handleWitness)
@@ -100,10 +100,10 @@ func newLeaderHandler[Request any, Pointer message[Request], Reply proto.Message
 }
 
 // logRequest makes a request a log entry as it is, and answers with the entry's result.
-func (s *server) logRequest(method transport.Method, request []byte, reply func(result []byte)) {
+func (s *server) logRequest(method transport.Method, request []byte, responder transport.Responder) {
 	leader := s.leader.Load()
 	if leader == nil {
-		reply(metapb.EncodeReply(nil, metapb.ErrRetry))
+		responder.Reply(metapb.EncodeReply(nil, metapb.ErrRetry))
 		return
 	}
 	s.replica.ProposeAsync(state.WrapCommand(method, request), func(_ replication.Position, result []byte, err error) {
@@ -113,7 +113,7 @@ func (s *server) logRequest(method transport.Method, request []byte, reply func(
 		if method == metapb.MethodCommit {
 			leader.lockQueues.ObserveDecisions()
 		}
-		reply(result)
+		responder.Reply(result)
 	})
 }
 

@@ -17,12 +17,11 @@ import (
 // leader is the state of one period of leadership.
 type leader struct {
 	*server
-	gateways       *gatewayTracker
-	relays         *semaphore.Weighted
-	stores         *storeTracker
-	balancer       *ranges.Balancer
-	lockQueues     *lockqueue.Queues
-	checkedCommits checkedCommits
+	gateways   *gatewayTracker
+	relays     *semaphore.Weighted
+	stores     *storeTracker
+	balancer   *ranges.Balancer
+	lockQueues *lockqueue.Queues
 }
 
 func (s *server) leadRepeatedly(ctx context.Context) {

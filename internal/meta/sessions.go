@@ -38,16 +38,12 @@ func (l *leader) relaySessionsRequest(ctx context.Context, request *metapb.Sessi
 	if err != nil {
 		return nil, err
 	}
-	conns := l.gateways.getConns()
-	if request.SequenceId != 0 && l.waitForCheckedCommits(ctx) != nil {
-		return nil, metapb.ErrRetry
-	}
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
 	merged := &metapb.SessionsReply{}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for gatewayID, conn := range conns {
+	for gatewayID, conn := range l.gateways.getConns() {
 		if gatewayID == request.SenderGatewayId || !request.IsFor(gatewayID) {
 			continue
 		}

@@ -691,11 +691,9 @@ type CatalogChange struct {
 	// defers_counter_deletion retires dropped_counters too, whatever their values. Both kinds are deleted when the GC watermark passes the commit.
 	DefersCounterDeletion bool `protobuf:"varint,20,opt,name=defers_counter_deletion,json=defersCounterDeletion,proto3" json:"defers_counter_deletion,omitempty"`
 	// No entry outside tables may have one of added_names, even among its implicit_names. From cluster version 3 on.
-	AddedNames []string `protobuf:"bytes,21,rep,name=added_names,json=addedNames,proto3" json:"added_names,omitempty"`
-	// leader_checked_names replaces added_names below that version. The log ignores it, and the leader aborts the transaction instead.
-	LeaderCheckedNames []string `protobuf:"bytes,22,rep,name=leader_checked_names,json=leaderCheckedNames,proto3" json:"leader_checked_names,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	AddedNames    []string `protobuf:"bytes,21,rep,name=added_names,json=addedNames,proto3" json:"added_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogChange) Reset() {
@@ -787,13 +785,6 @@ func (x *CatalogChange) GetDefersCounterDeletion() bool {
 func (x *CatalogChange) GetAddedNames() []string {
 	if x != nil {
 		return x.AddedNames
-	}
-	return nil
-}
-
-func (x *CatalogChange) GetLeaderCheckedNames() []string {
-	if x != nil {
-		return x.LeaderCheckedNames
 	}
 	return nil
 }
@@ -1052,8 +1043,6 @@ type Commit struct {
 	// if it did not exist. An oldest_writable_version above that refuses the commit, which otherwise counts as a write of the entry.
 	// From cluster version 3 on.
 	UsedSequences []*TableVersion `protobuf:"bytes,13,rep,name=used_sequences,json=usedSequences,proto3" json:"used_sequences,omitempty"`
-	// sequence_check replaces used_sequences below that version. The log ignores it.
-	SequenceCheck *SequenceCheck `protobuf:"bytes,14,opt,name=sequence_check,json=sequenceCheck,proto3" json:"sequence_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1144,69 +1133,6 @@ func (x *Commit) GetUsedSequences() []*TableVersion {
 	return nil
 }
 
-func (x *Commit) GetSequenceCheck() *SequenceCheck {
-	if x != nil {
-		return x.SequenceCheck
-	}
-	return nil
-}
-
-// SequenceCheck is the state in which a gateway found that no sequence of a transaction was reset. The leader aborts the transaction
-// if both fields are outdated when its commit arrives.
-type SequenceCheck struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// registration_id is that of a PinReply. While it holds, every list of sessions accounts for the gateway.
-	RegistrationId uint64 `protobuf:"fixed64,1,opt,name=registration_id,json=registrationId,proto3" json:"registration_id,omitempty"`
-	// catalog_version is 0 if another transaction had locked one of the sequences.
-	CatalogVersion uint64 `protobuf:"varint,2,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *SequenceCheck) Reset() {
-	*x = SequenceCheck{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SequenceCheck) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SequenceCheck) ProtoMessage() {}
-
-func (x *SequenceCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SequenceCheck.ProtoReflect.Descriptor instead.
-func (*SequenceCheck) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *SequenceCheck) GetRegistrationId() uint64 {
-	if x != nil {
-		return x.RegistrationId
-	}
-	return 0
-}
-
-func (x *SequenceCheck) GetCatalogVersion() uint64 {
-	if x != nil {
-		return x.CatalogVersion
-	}
-	return 0
-}
-
 type CommitResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Outcome       Outcome                `protobuf:"varint,1,opt,name=outcome,proto3,enum=ordex.meta.Outcome" json:"outcome,omitempty"`
@@ -1218,7 +1144,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[13]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1156,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[13]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1169,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{13}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CommitResult) GetOutcome() Outcome {
@@ -1277,7 +1203,7 @@ type TransactionStatus struct {
 
 func (x *TransactionStatus) Reset() {
 	*x = TransactionStatus{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[14]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1215,7 @@ func (x *TransactionStatus) String() string {
 func (*TransactionStatus) ProtoMessage() {}
 
 func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[14]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1228,7 @@ func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionStatus.ProtoReflect.Descriptor instead.
 func (*TransactionStatus) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{14}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TransactionStatus) GetDecision() Decision {
@@ -1365,7 +1291,7 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\x12'\n" +
 	"\x05table\x18\x03 \x01(\v2\x11.ordex.meta.TableR\x05table\x12,\n" +
 	"\x12requires_no_writes\x18\x04 \x01(\bR\x10requiresNoWrites\x12%\n" +
-	"\x0escan_timestamp\x18\x05 \x01(\x04R\rscanTimestamp\"\xd9\x04\n" +
+	"\x0escan_timestamp\x18\x05 \x01(\x04R\rscanTimestamp\"\xa7\x04\n" +
 	"\rCatalogChange\x12/\n" +
 	"\x06tables\x18\x01 \x03(\v2\x17.ordex.meta.TableChangeR\x06tables\x12\x1d\n" +
 	"\n" +
@@ -1378,8 +1304,7 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\x10retired_counters\x18\v \x03(\v2..ordex.meta.CatalogChange.RetiredCountersEntryR\x0fretiredCounters\x126\n" +
 	"\x17defers_counter_deletion\x18\x14 \x01(\bR\x15defersCounterDeletion\x12\x1f\n" +
 	"\vadded_names\x18\x15 \x03(\tR\n" +
-	"addedNames\x120\n" +
-	"\x14leader_checked_names\x18\x16 \x03(\tR\x12leaderCheckedNames\x1aB\n" +
+	"addedNames\x1aB\n" +
 	"\x14RetiredCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x95\x01\n" +
@@ -1402,7 +1327,7 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"C\n" +
 	"\fTableVersion\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x99\x04\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xd7\x03\n" +
 	"\x06Commit\x12<\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x1a.ordex.meta.TransactionRefR\vtransaction\x120\n" +
 	"\x06tables\x18\x02 \x03(\v2\x18.ordex.meta.TableVersionR\x06tables\x122\n" +
@@ -1411,11 +1336,7 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\x15written_prefix_hashes\x18\x05 \x03(\x06R\x13writtenPrefixHashes\x12@\n" +
 	"\x0ecatalog_change\x18\x06 \x01(\v2\x19.ordex.meta.CatalogChangeR\rcatalogChange\x12F\n" +
 	"\x10advisory_version\x18\f \x01(\v2\x1b.ordex.meta.AdvisoryVersionR\x0fadvisoryVersion\x12?\n" +
-	"\x0eused_sequences\x18\r \x03(\v2\x18.ordex.meta.TableVersionR\rusedSequences\x12@\n" +
-	"\x0esequence_check\x18\x0e \x01(\v2\x19.ordex.meta.SequenceCheckR\rsequenceCheck\"a\n" +
-	"\rSequenceCheck\x12'\n" +
-	"\x0fregistration_id\x18\x01 \x01(\x06R\x0eregistrationId\x12'\n" +
-	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\"s\n" +
+	"\x0eused_sequences\x18\r \x03(\v2\x18.ordex.meta.TableVersionR\rusedSequences\"s\n" +
 	"\fCommitResult\x12-\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x13.ordex.meta.OutcomeR\aoutcome\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x16\n" +
@@ -1458,7 +1379,7 @@ func file_internal_api_metapb_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_api_metapb_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_api_metapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_api_metapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_api_metapb_records_proto_goTypes = []any{
 	(Membership)(0),           // 0: ordex.meta.Membership
 	(Outcome)(0),              // 1: ordex.meta.Outcome
@@ -1475,12 +1396,11 @@ var file_internal_api_metapb_records_proto_goTypes = []any{
 	(*TransactionRef)(nil),    // 12: ordex.meta.TransactionRef
 	(*TableVersion)(nil),      // 13: ordex.meta.TableVersion
 	(*Commit)(nil),            // 14: ordex.meta.Commit
-	(*SequenceCheck)(nil),     // 15: ordex.meta.SequenceCheck
-	(*CommitResult)(nil),      // 16: ordex.meta.CommitResult
-	(*TransactionStatus)(nil), // 17: ordex.meta.TransactionStatus
-	nil,                       // 18: ordex.meta.CatalogChange.RetiredCountersEntry
-	nil,                       // 19: ordex.meta.DatabaseSettings.ValuesEntry
-	(*AdvisoryVersion)(nil),   // 20: ordex.meta.AdvisoryVersion
+	(*CommitResult)(nil),      // 15: ordex.meta.CommitResult
+	(*TransactionStatus)(nil), // 16: ordex.meta.TransactionStatus
+	nil,                       // 17: ordex.meta.CatalogChange.RetiredCountersEntry
+	nil,                       // 18: ordex.meta.DatabaseSettings.ValuesEntry
+	(*AdvisoryVersion)(nil),   // 19: ordex.meta.AdvisoryVersion
 }
 var file_internal_api_metapb_records_proto_depIdxs = []int32{
 	0,  // 0: ordex.meta.Store.membership:type_name -> ordex.meta.Membership
@@ -1490,22 +1410,21 @@ var file_internal_api_metapb_records_proto_depIdxs = []int32{
 	8,  // 4: ordex.meta.CatalogChange.tables:type_name -> ordex.meta.TableChange
 	11, // 5: ordex.meta.CatalogChange.settings:type_name -> ordex.meta.DatabaseSettings
 	10, // 6: ordex.meta.CatalogChange.fences:type_name -> ordex.meta.FenceChange
-	18, // 7: ordex.meta.CatalogChange.retired_counters:type_name -> ordex.meta.CatalogChange.RetiredCountersEntry
-	19, // 8: ordex.meta.DatabaseSettings.values:type_name -> ordex.meta.DatabaseSettings.ValuesEntry
+	17, // 7: ordex.meta.CatalogChange.retired_counters:type_name -> ordex.meta.CatalogChange.RetiredCountersEntry
+	18, // 8: ordex.meta.DatabaseSettings.values:type_name -> ordex.meta.DatabaseSettings.ValuesEntry
 	12, // 9: ordex.meta.Commit.transaction:type_name -> ordex.meta.TransactionRef
 	13, // 10: ordex.meta.Commit.tables:type_name -> ordex.meta.TableVersion
 	3,  // 11: ordex.meta.Commit.positions:type_name -> ordex.meta.Position
 	9,  // 12: ordex.meta.Commit.catalog_change:type_name -> ordex.meta.CatalogChange
-	20, // 13: ordex.meta.Commit.advisory_version:type_name -> ordex.meta.AdvisoryVersion
+	19, // 13: ordex.meta.Commit.advisory_version:type_name -> ordex.meta.AdvisoryVersion
 	13, // 14: ordex.meta.Commit.used_sequences:type_name -> ordex.meta.TableVersion
-	15, // 15: ordex.meta.Commit.sequence_check:type_name -> ordex.meta.SequenceCheck
-	1,  // 16: ordex.meta.CommitResult.outcome:type_name -> ordex.meta.Outcome
-	2,  // 17: ordex.meta.TransactionStatus.decision:type_name -> ordex.meta.Decision
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	1,  // 15: ordex.meta.CommitResult.outcome:type_name -> ordex.meta.Outcome
+	2,  // 16: ordex.meta.TransactionStatus.decision:type_name -> ordex.meta.Decision
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_records_proto_init() }
@@ -1520,7 +1439,7 @@ func file_internal_api_metapb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_metapb_records_proto_rawDesc), len(file_internal_api_metapb_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

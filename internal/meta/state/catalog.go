@@ -59,7 +59,7 @@ func (s *state) checkCatalogChange(request *metapb.CatalogChange, snapshot uint6
 	if name := findDuplicateName(next); name != "" {
 		return nil, &refusal{metapb.Outcome_OUTCOME_NAME_TAKEN, name}
 	}
-	if holder := findAddedNameHolder(catalog.Tables, request, request.AddedNames); holder != nil {
+	if holder := findAddedNameHolder(catalog, request); holder != nil {
 		return nil, &refusal{metapb.Outcome_OUTCOME_TABLE_CHANGED, holder.Name}
 	}
 	if err := s.diffIndexes(change, collectIndexIDs(catalog), collectIndexIDs(next), request.SplitKeys); err != nil {
@@ -134,35 +134,19 @@ func findDuplicateName(catalog *feed.Catalog) string {
 	return ""
 }
 
-// IsImplicitNameTaken reports whether one of entries has one of the LeaderCheckedNames of request, although the log would accept both.
-func IsImplicitNameTaken(entries []*metapb.Table, request *metapb.CatalogChange) bool {
-	holder := findAddedNameHolder(entries, request, request.LeaderCheckedNames)
-	return holder != nil && findDuplicateName(&feed.Catalog{Tables: append(ListStoredEntries(request), holder)}) == ""
-}
-
-// ListStoredEntries returns the entries that request creates or replaces.
-func ListStoredEntries(request *metapb.CatalogChange) (entries []*metapb.Table) {
-	for _, change := range request.Tables {
-		if change.Table != nil {
-			entries = append(entries, change.Table)
-		}
-	}
-	return entries
-}
-
-// findAddedNameHolder returns one of entries that request leaves alone and that has one of addedNames, or nil.
-func findAddedNameHolder(entries []*metapb.Table, request *metapb.CatalogChange, addedNames []string) *metapb.Table {
-	if len(addedNames) == 0 {
+// findAddedNameHolder returns an entry that request leaves alone and that has one of its added names, or nil.
+func findAddedNameHolder(catalog *feed.Catalog, request *metapb.CatalogChange) *metapb.Table {
+	if len(request.AddedNames) == 0 {
 		return nil
 	}
 	isAdded, isChanged := map[string]bool{}, map[uint32]bool{}
-	for _, name := range addedNames {
+	for _, name := range request.AddedNames {
 		isAdded[name] = true
 	}
 	for _, table := range request.Tables {
 		isChanged[table.TableId] = true
 	}
-	for _, table := range entries {
+	for _, table := range catalog.Tables {
 		if isChanged[table.Id] {
 			continue
 		}

@@ -1,9 +1,7 @@
 package upgrade
 
 import (
-	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -116,60 +114,4 @@ func TestUserAtVersion2FailsAfterElectionOnlyForChangesOfOthers(t *testing.T) {
 	inserter.MustRun("INSERT INTO tickets VALUES (2)")
 	inserter.Expect("COMMIT", "ERROR 40001")
 	assigner.Expect("COMMIT", "COMMIT")
-}
-
-// interruptCommit restarts meta while the COMMIT of inserter is in flight, calls whilePaused before its gateway can repeat it, and returns its outcome.
-func interruptCommit(t *testing.T, c *cluster.Cluster, inserter *sqltest.Client, whilePaused func()) (outcome string) {
-	c.Metas[0].Pause()
-	require.NoError(t, c.Metas[0].WaitUntilPaused(t.Context()))
-	var committing sync.WaitGroup
-	defer committing.Wait()
-	committing.Go(func() { outcome = inserter.Run("COMMIT") })
-	// A COMMIT that is still unsent after this delay has the same outcome.
-	time.Sleep(300 * time.Millisecond)
-	c.Gateways[1].Pause()
-	defer c.Gateways[1].Resume()
-	require.NoError(t, c.Gateways[1].WaitUntilPaused(t.Context()))
-	c.Metas[0].Kill()
-	require.NoError(t, c.Metas[0].Start())
-	whilePaused()
-	return outcome
-}
-
-func TestCommitInFlightAtVersion2FailsOnlyAfterResetOfItsSequence(t *testing.T) {
-	c, migrator, inserter := startAtVersion2(t)
-	inserter.MustRun("BEGIN; " + insertTicket)
-	outcome := interruptCommit(t, c, inserter, func() { migrator.WaitUntil("SELECT count(*) > 0 FROM tickets", "t") })
-	// The COMMIT can time out on an overloaded machine.
-	require.NotEqual(t, "ERROR 40001", outcome)
-
-	migrator.WaitUntil("SELECT count(*) FROM pg_stat_activity", "2")
-	migrator.MustRun(createTickets)
-	inserter.MustRun("BEGIN; " + insertTicket)
-	outcome = interruptCommit(t, c, inserter, func() {
-		migrator.WaitUntil("SELECT count(*) FROM tickets", "1")
-		migrator.MustRun("BEGIN; ALTER SEQUENCE tickets_id_seq RESTART; " + assignMaximum + "; COMMIT")
-	})
-	require.NotEqual(t, "COMMIT", outcome)
-	migrator.MustRun(insertTicket)
-	migrator.Expect("SELECT id FROM tickets ORDER BY id", "1\n2")
-}
-
-func TestSetvalAtVersion2ChecksMaximumOfEarlierStatement(t *testing.T) {
-	_, migrator, inserter := startAtVersion2(t)
-	migrator.MustRun("CREATE TABLE maximums (id int)")
-	for read, assignment := range map[string]string{
-		"SELECT max(id) FROM tickets":                      "SELECT setval('tickets_id_seq', 1)",
-		"INSERT INTO maximums SELECT max(id) FROM tickets": "SELECT setval('tickets_id_seq', max(id)) FROM maximums",
-	} {
-		for ending, expected := range map[string]string{"SELECT 1": "ERROR 40001", "INSERT INTO tickets VALUES (2); COMMIT": "ERROR 40001", "ROLLBACK": "1"} {
-			migrator.MustRun(createTickets)
-			inserter.MustRun("BEGIN; " + takeTicketID)
-			migrator.MustRun("BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = 1000; ALTER SEQUENCE tickets_id_seq RESTART; " + read)
-			inserter.MustRun(ending)
-			migrator.Expect(assignment, expected)
-			migrator.MustRun("ROLLBACK")
-			inserter.MustRun("ROLLBACK")
-		}
-	}
 }

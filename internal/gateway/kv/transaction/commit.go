@@ -33,7 +33,7 @@ func (t *Transaction) Commit(ctx context.Context) error {
 	}
 	commit := &metapb.Commit{Transaction: metapb.NewTransactionRef(t.identity), Tables: t.tables, Positions: positions, CatalogChange: t.catalogChange}
 	commit.WrittenIndexIds, commit.WrittenPrefixHashes = t.footprint.summarize()
-	commit.UsedSequences, commit.SequenceCheck, commit.AdvisoryVersion = t.usedSequences, t.sequenceCheck, route.GetAdvisoryVersion(ctx)
+	commit.UsedSequences, commit.AdvisoryVersion = t.usedSequences, route.GetAdvisoryVersion(ctx)
 	locks := t.advisoryLocks.Load()
 	if locks != nil && len(locks.uses) > 0 {
 		commit.AdvisoryVersion = locks.owner.getVersion()

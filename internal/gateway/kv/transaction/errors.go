@@ -27,7 +27,7 @@ var (
 			WithDetail("This transaction is the youngest in a cycle of transactions that wait for each other's row locks.")
 	errLockTimeout   = sqlerror.New(pgerrcode.LockNotAvailable, "canceling statement due to lock timeout")
 	errConflict      = sqlerror.New(pgerrcode.SerializationFailure, "could not serialize access due to concurrent update")
-	errAborted       = errConflict.WithDetail("The transaction was aborted for a range move or a concurrent schema change, or because meta had lost contact with its gateway.")
+	errAborted       = errConflict.WithDetail("The transaction was aborted for a range move, or because meta had lost contact with its gateway.")
 	errEpochChanged  = newRetryError("A replication group that held its writes was re-formed.")
 	errTableChanged  = newRetryError("A table that it used was altered or dropped.")
 	errTableWritten  = newRetryError("Another transaction wrote to a table from whose rows it has derived an index or a constraint.")

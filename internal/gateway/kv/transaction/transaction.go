@@ -41,7 +41,6 @@ type Transaction struct {
 	buffers       bufferSet
 	tables        []*metapb.TableVersion
 	usedSequences []*metapb.TableVersion
-	sequenceCheck *metapb.SequenceCheck
 	catalogChange *metapb.CatalogChange
 	footprint     footprint
 	groups        groupSet
@@ -132,9 +131,6 @@ func (t *Transaction) UseTable(id uint32, version uint64) {
 
 // SetUsedSequences sets metapb.Commit.UsedSequences.
 func (t *Transaction) SetUsedSequences(entries []*metapb.TableVersion) { t.usedSequences = entries }
-
-// SetSequenceCheck sets metapb.Commit.SequenceCheck.
-func (t *Transaction) SetSequenceCheck(check *metapb.SequenceCheck) { t.sequenceCheck = check }
 
 // ForgetStatementTables undoes the UseTable calls of the current statement, which has neither written nor locked a key.
 func (t *Transaction) ForgetStatementTables() { t.tables = t.tables[:t.statement.start.tableCount] }

@@ -45,12 +45,10 @@ func (t *Transaction) listAddedNames(change *metapb.CatalogChange) []string {
 func (m *Manager) guardNames(change *metapb.CatalogChange, addedNames []string) {
 	if m.client.Node.GetClusterVersion() >= version.Integrity {
 		change.AddedNames = addedNames
-	} else {
-		change.LeaderCheckedNames = addedNames
 	}
 	// The size limit of a backup leaves no room for the names, and its restore must still fit into one commit.
 	if proto.Size(change) > maxRestoredBytes {
-		change.AddedNames, change.LeaderCheckedNames = nil, nil
+		change.AddedNames = nil
 		for _, stored := range change.Tables {
 			if stored.Table != nil {
 				stored.Table.ImplicitNames = nil

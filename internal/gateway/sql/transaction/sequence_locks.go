@@ -117,20 +117,15 @@ func (t *Transaction) checkUsedSequences(ctx context.Context) error {
 		t.writes.SetUsedSequences(t.usedFenceEntries)
 		return nil
 	}
-	client, registrationID := t.services.Client, t.firstSequenceUse.registrationID
-	t.setSequenceCheck(registrationID, client.Mirror.GetLatestView().Catalog)
-	hasStayed, err := client.Mirror.HasStayedRegistered(ctx, registrationID, client.UnavailableTimeout)
+	client := t.services.Client
+	hasStayed, err := client.Mirror.HasStayedRegistered(ctx, t.firstSequenceUse.registrationID, client.UnavailableTimeout)
 	if hasStayed && len(t.withdrawnTableIDs) == 0 || err != nil {
 		return route.ConvertMetaError(ctx, err)
 	}
-	registrationID = client.Mirror.GetRegistrationID()
 	if _, err := client.RefreshView(ctx); err != nil {
 		return err
 	}
 	latest := client.Mirror.GetLatestView().Catalog
-	if !hasStayed {
-		t.setSequenceCheck(registrationID, latest)
-	}
 	isChanged := func(tableID uint32) bool {
 		table := latest.GetTable(tableID)
 		return table == nil || table.WriteFence != nil || cmp.Or(table.OldestWritableVersion, table.Version) > t.firstSequenceUse.catalog.GetTable(tableID).GetVersion()
@@ -144,26 +139,12 @@ func (t *Transaction) checkUsedSequences(ctx context.Context) error {
 		return err
 	}
 	for _, id := range t.ListUsedSequenceIDs() {
-		before, now := previous.GetObject(id), current.GetObject(id)
-		if now != nil && (t.isSequenceLockedByOther(latest, id) || before != nil && ddl.IsChangedByOthers(t.assignments, before, now)) {
+		before, now, fence := previous.GetObject(id), current.GetObject(id), latest.GetTable(sequence.GetFenceEntryID(id)).GetWriteFence()
+		if now != nil && (fence != nil && fence.TransactionId != t.GetID() || before != nil && ddl.IsChangedByOthers(t.assignments, before, now)) {
 			return sqlerror.Newf(pgerrcode.SerializationFailure, `sequence "%s" was changed by a concurrent transaction`, now.Name)
 		}
 	}
 	return nil
-}
-
-func (t *Transaction) isSequenceLockedByOther(stored *kv.Catalog, id uint32) bool {
-	fence := stored.GetTable(sequence.GetFenceEntryID(id)).GetWriteFence()
-	return fence != nil && fence.TransactionId != t.GetID()
-}
-
-// setSequenceCheck lets meta's leader notice if the result of checkUsedSequences is outdated when the commit arrives.
-func (t *Transaction) setSequenceCheck(registrationID uint64, checked *kv.Catalog) {
-	check := &metapb.SequenceCheck{RegistrationId: registrationID}
-	if !slices.ContainsFunc(t.ListUsedSequenceIDs(), func(id uint32) bool { return t.isSequenceLockedByOther(checked, id) }) {
-		check.CatalogVersion = checked.Version
-	}
-	t.writes.SetSequenceCheck(check)
 }
 
 // RemoveLastSequenceUse implements sequence.LockWaiter.
