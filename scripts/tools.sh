@@ -47,12 +47,17 @@ install_postgres() {
 	"$ORDEX_POSTGRES_BIN/postgres" --version
 }
 
-install_s3_server() {
-	install_conda_package minio-server 2025.01.20 minio || command -v minio >/dev/null || {
-		echo "The tests of S3 need minio on PATH, or micromamba to install it from conda-forge." >&2
+# require_conda_program NAME VERSION PROGRAM also accepts a program that is on PATH.
+require_conda_program() {
+	install_conda_package "$@" || command -v "$3" >/dev/null || {
+		echo "The tests need $3 on PATH, or micromamba to install it from conda-forge." >&2
 		return 1
 	}
 }
+
+install_s3_server() { require_conda_program minio-server 2025.01.20 minio; }
+
+install_prometheus() { require_conda_program prometheus 2.34 prometheus; }
 
 # The drivers and the balancer with which the gateway is tested.
 install_clients() {
@@ -71,21 +76,28 @@ install_clients() {
 # The application stacks of internal/testing/frameworks. Each installation is named after a checksum of
 # its list of packages, so a changed list is installed afresh.
 install_stacks() {
-	local lists=internal/testing/frameworks/testdata prefix node_directory
+	local lists=internal/testing/frameworks/testdata prefix
 	prefix=$conda_directory/stacks-$(cksum <"$lists/conda-packages.txt" | cut -d ' ' -f 1)
-	node_directory=$conda_directory/node-$(cksum <"$lists/javascript/package.json" | cut -d ' ' -f 1)
 	if [[ ! -e $prefix/installed ]]; then
 		retry_download micromamba create -q -y -p "$prefix" -c conda-forge --file "$lists/conda-packages.txt"
 		touch "$prefix/installed"
 	fi
-	if [[ ! -e $node_directory/installed ]]; then
-		install -D -m 644 -t "$node_directory" "$lists/javascript/package.json"
-		PATH=$prefix/bin:$PATH retry_download npm install --ignore-scripts --no-audit --no-fund --prefix "$node_directory"
-		touch "$node_directory/installed"
-	fi
-	ln -sfn "$prefix" "$conda_directory/stacks"
-	ln -sfn "$node_directory" "$conda_directory/node"
+	ln -sfn "${prefix##*/}" "$conda_directory/stacks"
+	install_node_packages node javascript
+	install_node_packages vendure shops/vendure
 	/usr/bin/ruby -r active_record -r pg -e '' 2>/dev/null || install_debian_packages ruby ruby-activerecord ruby-pg
+}
+
+# install_node_packages NAME DIRECTORY installs the package.json of a directory of the stacks' testdata.
+install_node_packages() {
+	local list=internal/testing/frameworks/testdata/$2/package.json prefix
+	prefix=$conda_directory/$1-$(cksum <"$list" | cut -d ' ' -f 1)
+	if [[ ! -e $prefix/installed ]]; then
+		install -D -m 644 -t "$prefix" "$list"
+		PATH=$conda_directory/stacks/bin:$PATH retry_download npm install --ignore-scripts --no-audit --no-fund --prefix "$prefix"
+		touch "$prefix/installed"
+	fi
+	ln -sfn "${prefix##*/}" "$conda_directory/$1"
 }
 
 install_linter() {

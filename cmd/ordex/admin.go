@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ordex.invalid/ordex.git/internal/api/metaclient"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/tools/admin"
 	"ordex.invalid/ordex.git/internal/tools/cluster"
@@ -34,6 +35,8 @@ func newAdminCommand() *cobra.Command {
 		newCheckCommand(target),
 		newEraseCommand(target),
 		newUpgradeCommand(target),
+		newPromoteCommand(target),
+		newRecoverCommand(target),
 	)
 	return command
 }
@@ -50,6 +53,9 @@ func (t *adminTarget) newCommand(usage, description string, run func(*cobra.Comm
 				return err
 			}
 			t.network.MetaAddresses, t.network.CertsDirectory = manifest.MetaAddresses, manifest.CertificateDirectory
+		}
+		if err := metaclient.CheckClusterVersion(command.Context(), t.network); err != nil {
+			return err
 		}
 		client, err := admin.Open(t.network)
 		if err != nil {
@@ -163,4 +169,49 @@ func newStageProgress() admin.Progress {
 			show(int64(done), int64(total))
 		}
 	}
+}
+
+func newPromoteCommand(target *adminTarget) *cobra.Command {
+	var isForced bool
+	command := target.newCommand("promote", "Make a standby writable, after the rest of its archive",
+		func(command *cobra.Command, client *admin.Client, _ []string) error {
+			err := client.Promote(command.Context(), isForced)
+			if err == nil {
+				command.Println("The cluster accepts writes. Start its own continuous backup with 'ordex backup --continuous'.")
+			}
+			return err
+		})
+	command.Flags().BoolVar(&isForced, "force", false, "promote without reading the archive, which the former primary can then still write")
+	return command
+}
+
+func newRecoverCommand(target *adminTarget) *cobra.Command {
+	var isConfirmed bool
+	command := target.newCommand("recover", "Report what a lost quorum of a group or of meta has cost, and with --confirm continue without it",
+		func(command *cobra.Command, client *admin.Client, _ []string) error {
+			output := command.OutOrStdout()
+			plan, err := client.PlanRecovery(command.Context())
+			if err != nil {
+				return err
+			}
+			plan.WriteText(output)
+			switch {
+			case plan.IsEmpty() && len(plan.UnreachableGroupIDs) > 0:
+				return errors.New("there is no replica to recover from")
+			case plan.IsEmpty():
+				fmt.Fprintln(output, "There is nothing to recover: running replicas hold every acknowledged commit.")
+				return nil
+			case plan.CheckPreconditions() != nil:
+				return fmt.Errorf("nothing was changed; %w, and then run the command with --confirm", plan.CheckPreconditions())
+			case !isConfirmed:
+				return errors.New("nothing was changed; if the missing disks cannot return, run the command again with --confirm")
+			}
+			if err := client.Recover(command.Context(), plan, output, newStageProgress()); err != nil {
+				return err
+			}
+			fmt.Fprintln(output, "The recovery has finished. Take a new backup.")
+			return nil
+		})
+	command.Flags().BoolVar(&isConfirmed, "confirm", false, "accept the reported loss, which the return of the missing disks does not undo")
+	return command
 }

@@ -27,11 +27,11 @@ func newCheckCommand(target *adminTarget) *cobra.Command {
 }
 
 func newEraseCommand(target *adminTarget) *cobra.Command {
-	return target.newCommand("erase", "Remove deleted rows and replaced values from all files of the stores", func(command *cobra.Command, client *admin.Client, _ []string) error {
+	return target.newCommand("erase", "Remove deleted rows and replaced values from all files of the stores and of meta", func(command *cobra.Command, client *admin.Client, _ []string) error {
 		if err := client.Erase(command.Context(), newStageProgress()); err != nil {
 			return err
 		}
-		fmt.Fprintln(command.OutOrStdout(), "The stores hold nothing that was deleted before this command began. Backups and dumps are unchanged.")
+		fmt.Fprintln(command.OutOrStdout(), "The stores and meta hold nothing that was deleted before this command began. Backups and dumps are unchanged.")
 		return nil
 	})
 }

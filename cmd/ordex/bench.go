@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"errors"
+	"io"
 	"os"
 	"runtime"
 	"strings"
@@ -38,20 +39,31 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&options.Warmup, "warmup", time.Second, "unmeasured time before each run")
 	flags.DurationVar(&options.MaxCacheWarmup, "max-cache-warmup", 30*time.Second, "after a load, run each page query until its cost is steady, but at most this long")
 	flags.DurationVar(&options.Duration, "duration", 4*time.Second, "measured time of each run")
+	flags.DurationVar(&options.OverloadDuration, "overload-duration", time.Minute, "duration of each overload in the overload and hot-row scenarios, and of each pause in disk-bulk")
+	flags.DurationVar(&options.SoakDuration, "soak-duration", time.Hour, "duration of the soak scenario, which measures 60 intervals")
+	flags.DurationVar(&options.ZoneRoundTrip, "zone-round-trip", 0, "delay of each round trip between Ordex's zones")
+	flags.Float64Var(&options.Rate, "rate", 0, "reads a second in the fixed-rate, resize, zone-loss, soak and disk-bulk scenarios (default: 5,000, 1,000, and half, half and a third of the highest rate)")
+	flags.IntVar(&options.ScatterRangeCount, "scatter-ranges", 40_000, "ranges in the scatter scenario")
 	flags.IntVar(&options.RepeatCount, "repeats", 3, "runs of each side of a comparison")
 	flags.BoolVar(&options.TLS, "tls", false, "use TLS for Ordex's clients and between its nodes")
-	flags.StringVar(&options.QueryFilter, "queries", "", "run only the queries of the disk, schemas and shop-queries scenarios whose titles match this regular expression")
+	flags.StringVar(&options.QueryFilter, "queries", "", "run only the queries of the disk, scale-model, overload, zone-loss, writes, reports, schemas and shop-queries scenarios whose titles match this regular expression")
 	curvePath := flags.String("curve", "", "write the latency of each open-loop rate to this CSV file")
+	intervalsPath := flags.String("intervals", "", "write the figures of each interval and process of the soak scenario to this CSV file")
 	getRoleFlags := registerRoleFlags(flags)
 	command.RunE = func(command *cobra.Command, scenarios []string) error {
 		options.Scenarios, options.Flags, options.Progress = scenarios, getRoleFlags(), command.ErrOrStderr()
 		report, err := benchmark.Run(command.Context(), options)
 		report.WriteTable(command.OutOrStdout())
-		if *curvePath == "" {
-			return err
-		}
-		var curve bytes.Buffer
-		return errors.Join(err, report.WriteCurve(&curve), os.WriteFile(*curvePath, curve.Bytes(), 0o644))
+		return errors.Join(err, writeOptionalFile(*curvePath, report.WriteCurve), writeOptionalFile(*intervalsPath, report.WriteIntervals))
 	}
 	return command
+}
+
+// writeOptionalFile saves the output of writeContent, unless path is empty.
+func writeOptionalFile(path string, writeContent func(io.Writer) error) error {
+	if path == "" {
+		return nil
+	}
+	var content bytes.Buffer
+	return errors.Join(writeContent(&content), os.WriteFile(path, content.Bytes(), 0o644))
 }

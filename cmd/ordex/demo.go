@@ -28,8 +28,10 @@ func newDemoCommand() *cobra.Command {
 			return err
 		}
 		defer os.RemoveAll(directory)
-		command.Println("Starting 5 meta members, 3 stores and a gateway in", directory)
-		c, err := cluster.Start(ctx, cluster.Options{DataDirectory: directory})
+		// The gateway reads from its own zone, so it takes nine stores to spread a page over three.
+		const storeCount = 9
+		command.Printf("Starting 5 meta members, %d stores and a gateway in %s\n", storeCount, directory)
+		c, err := cluster.Start(ctx, cluster.Options{DataDirectory: directory, StoreCount: storeCount})
 		if err != nil {
 			return err
 		}
@@ -67,7 +69,8 @@ func runDemo(ctx context.Context, dsns []string, orderCount int64, output io.Wri
 			return err
 		}
 	}
-	if err := showQuery(ctx, connection, "EXPLAIN ANALYZE "+literals.Replace(workload.NewestSQL), 50, output); err != nil {
+	// Another customer's rows are not yet in the gateway's cache.
+	if err := showQuery(ctx, connection, "EXPLAIN ANALYZE "+strings.ReplaceAll(workload.NewestSQL, "$1", "8"), 50, output); err != nil {
 		return err
 	}
 

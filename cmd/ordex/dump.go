@@ -49,15 +49,24 @@ func newRestoreCommand() *cobra.Command {
 	command.Flags().StringVar(&selection.BackupName, "backup", "", "with --from, the name of a backup in the location's manifests directory (default: the latest)")
 	command.Flags().StringVar(&selection.TableName, "table", "", "with --from, the only table to restore")
 	command.Flags().StringVar(&selection.NewTableName, "as", "", "with --table, a new name for the restored table")
+	command.Flags().StringVar(&selection.Time, "at", "", "with --from, the time of a continuous backup to restore, as a timestamptz (default: the latest)")
 	command.MarkFlagsMutuallyExclusive("from", "file")
+	follows := command.Flags().Bool("follow", false, "with --from, make a new cluster a read-only standby that follows the continuous backup, until 'ordex admin promote'")
+	command.MarkFlagsMutuallyExclusive("backup", "at")
 	cobra.CheckErr(command.MarkFlagRequired("dsn"))
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if command.Flags().Changed("at") && selection.Time == "" {
+			return errors.New("--at is empty, expected a timestamptz")
+		}
+		options.DSN = *dsn
+		if *follows {
+			return followBackup(command, options, selection)
+		}
 		if options.Location != "" {
-			options.DSN = *dsn
 			return restoreBackup(command, options, selection)
 		}
 		if command.Flags().Changed("from") || selection != (backup.Selection{}) {
-			return errors.New("--backup, --table and --as need a location in --from")
+			return errors.New("--backup, --at, --table and --as need a location in --from")
 		}
 		file, sizeBytes := os.Stdin, int64(unknownTotal)
 		if *path != "" {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"ordex.invalid/ordex.git/internal/tools/fleet"
 	"ordex.invalid/ordex.git/internal/tools/workload"
@@ -49,11 +50,14 @@ func newFleetCommand() *cobra.Command {
 			return f.host.WaitUntilReady(command.Context())
 		}),
 		f.newJobStep("import", "Load the host's shard of the shop", func(string) (fleet.Job, error) { return f.host.NewImportJob(), nil }),
-		f.newRunStep(),
-		f.newJobStep("verify [NAME]", "Check the write logs of all runs, and count the non-empty ranges",
+		f.newRunStep(), f.newSeriesStep(),
+		f.newJobStep("verify [NAME]", "Check the write logs of all runs, audit the sale, and count the non-empty ranges",
 			func(name string) (fleet.Job, error) { return f.host.NewVerifyJob(name), nil }),
 		f.newStep("wait", "Wait for the host's detached import, run or verification", func(command *cobra.Command, _ []string) error {
 			return f.host.WaitForJobs(command.Context(), command.OutOrStdout())
+		}),
+		f.newStep("cancel", "End the host's detached step, and leave its servers running", func(command *cobra.Command, _ []string) error {
+			return f.host.CancelJobs(command.Context())
 		}),
 		stop, newFleetReportCommand(), f.newAllCommand(),
 	)
@@ -121,19 +125,67 @@ func (f *fleetFlags) newRunStep() *cobra.Command {
 		options.Name = name
 		return f.host.NewRunJob(options)
 	})
-	flags, load, schedule := command.Flags(), &options.Workload, &options.Schedule
+	registerFleetRunFlags(command.Flags(), &options)
+	_ = command.MarkFlagRequired("start-at")
+	return command
+}
+
+func (f *fleetFlags) newSeriesStep() *cobra.Command {
+	var start time.Time
+	var gap time.Duration
+	command := f.newJobStep("series NAME", "Perform the inventory's runs named NAME or NAME-SUFFIX, one after the other", func(name string) (fleet.Job, error) {
+		runs, err := parseFleetRuns(f.host.Inventory.Runs, name)
+		if err != nil {
+			return fleet.Job{}, err
+		}
+		return f.host.NewSeriesJob(name, runs, start, gap)
+	})
+	command.Flags().Func("start-at", "start of the first run, as RFC 3339 or Unix seconds; give all hosts the same", func(text string) (err error) {
+		start, err = parseStartTime(text)
+		return err
+	})
+	_ = command.MarkFlagRequired("start-at")
+	command.Flags().DurationVar(&gap, "gap", 5*time.Second, "time between two runs, in which the drivers connect")
+	return command
+}
+
+// parseFleetRuns returns the options of the command lines whose first word is seriesName, with or without a suffix after a hyphen.
+func parseFleetRuns(commandLines []string, seriesName string) (runs []fleet.RunOptions, err error) {
+	for _, commandLine := range commandLines {
+		var options fleet.RunOptions
+		flags := pflag.NewFlagSet("run", pflag.ContinueOnError)
+		registerFleetRunFlags(flags, &options)
+		if err := flags.Parse(strings.Fields(commandLine)); err != nil {
+			return nil, fmt.Errorf("run %q: %w", commandLine, err)
+		}
+		options.Name = flags.Arg(0)
+		if flags.NArg() != 1 || !jobNamePattern.MatchString(options.Name) {
+			return nil, fmt.Errorf("run %q: expected one name of letters, digits, - and _", commandLine)
+		}
+		if strings.HasPrefix(options.Name+"-", seriesName+"-") {
+			runs = append(runs, options)
+		}
+	}
+	if len(runs) == 0 {
+		return nil, fmt.Errorf("the inventory has no run named %[1]s or %[1]s-SUFFIX", seriesName)
+	}
+	return runs, nil
+}
+
+func registerFleetRunFlags(flags *pflag.FlagSet, options *fleet.RunOptions) {
+	load, schedule := &options.Workload, &options.Schedule
 	*load = workload.RunOptions{Duration: time.Minute, Warmup: 10 * time.Second, PageLimit: 50 * time.Millisecond, JoinLimit: 100 * time.Millisecond}
 	registerLoadFlags(flags, load)
-	_ = command.MarkFlagRequired("start-at")
+	flags.BoolVar(&options.UsesReference, "reference", false, "run the inventory's reference program in place of the drivers")
+	flags.DurationVar(&options.ProfileDuration, "profile", 0, "write CPU profiles of this last part of the run to --output-dir, one for each role of the host")
 	flags.Float64Var(&load.Rate, "rate", 60_000, "reads per second of all drivers together")
 	flags.Float64Var(&load.WriteRate, "write-rate", 0, "write transactions per second of all drivers together (default: from the mix)")
 	flags.IntVar(&load.ConnectionCount, "connections", 0, "read connections of each driver (default: from the rate)")
 	flags.StringSliceVar(&schedule.Kinds, "fault", nil, "faults to inject in turn, whose cycles replace --duration: "+strings.Join(fleet.ListFaultKinds(), ", "))
 	flags.IntVar(&schedule.RepeatCount, "repeat", 1, "number of times that each fault is injected")
 	flags.DurationVar(&schedule.Baseline, "baseline", 5*time.Second, "time without a fault before each one")
-	flags.DurationVar(&schedule.Duration, "fault-duration", 5*time.Second, "length of a fault; the time limit of a repair, a move or an export")
+	flags.DurationVar(&schedule.Duration, "fault-duration", 5*time.Second, "length of a fault; the time limit of a repair, growth, a move or an export")
 	flags.DurationVar(&schedule.Recovery, "recovery", 8*time.Second, "time after a fault that still counts against it")
-	return command
 }
 
 func parseExternalFault(text string) (event fleet.FaultEvent, err error) {

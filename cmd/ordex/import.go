@@ -29,7 +29,7 @@ Repeat an interrupted command to resume it.`,
 	flags := command.Flags()
 	registerDSNFlag(flags, &options.DSNs)
 	flags.StringVar(&options.Table, "table", "", "name of the table, unquoted; the part before a dot is its schema")
-	flags.StringSliceVar(&options.Columns, "columns", nil, "the columns of the files, in order; others get their defaults (default: all)")
+	flags.StringSliceVar(&options.Columns, "columns", nil, "the columns of the files, in order; others get their defaults (default: those of the header, or all)")
 	flags.Var(&shard, "shard", "run the command on COUNT machines at once, each with its own INDEX and files")
 	flags.IntVar(&options.ConnectionCount, "connections", 0, "number of parallel connections (default: one per core, at most 8 per --dsn)")
 	flags.DurationVar(&options.RetryTimeout, "retry-timeout", 5*time.Minute, "how long a failing step is retried")
@@ -59,8 +59,8 @@ Repeat an interrupted command to resume it.`,
 func registerCopyFlags(flags *pflag.FlagSet) (listOptions func() []copyformat.Option) {
 	copyFlags := pflag.NewFlagSet("COPY", pflag.ContinueOnError)
 	copyFlags.String("format", "csv", "csv, text or binary, as in COPY")
-	copyFlags.Bool("header", false, "the first line of each file has the column names")
-	copyFlags.String("delimiter", "", `character between fields; \t is a tab (default: a comma in CSV, a tab in text)`)
+	copyFlags.Bool("header", false, "the first line of each file has the column names, in any order")
+	copyFlags.String("delimiter", "", `character between fields; \t is a tab (default: in CSV a comma, or the header's semicolon or tab; in text a tab)`)
 	copyFlags.String("null", "", `text of a NULL (default: an unquoted empty field in CSV, \N in text)`)
 	copyFlags.String("quote", "", `CSV quote character (default: ")`)
 	copyFlags.String("escape", "", "character before a quote character in a quoted CSV value (default: the quote character)")
@@ -88,17 +88,20 @@ func registerCopyFlags(flags *pflag.FlagSet) (listOptions func() []copyformat.Op
 
 func runImport(command *cobra.Command, options importer.Options, files []string) error {
 	ctx, startTime := command.Context(), time.Now()
-	columnCount, err := importer.CheckTable(ctx, options)
+	columns, err := importer.CheckTable(ctx, options)
 	if err != nil {
 		return err
 	}
-	options.ColumnCount = columnCount
+	options.TargetColumns = columns
 	input, err := importer.ScanFiles(ctx, options, files)
 	if err != nil {
 		return err
 	}
 	for _, name := range input.EmptyFileNames {
 		command.PrintErrf("Warning: %s has no rows.\n", name)
+	}
+	for _, warning := range input.Warnings {
+		command.PrintErrf("Warning: %s.\n", warning)
 	}
 	if options.ShardCount > 1 {
 		command.PrintErrf("The import proceeds when all %d shards are running.\n", options.ShardCount)

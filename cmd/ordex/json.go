@@ -7,12 +7,14 @@ import (
 	"github.com/spf13/pflag"
 
 	"ordex.invalid/ordex.git/internal/testing/chaos"
+	"ordex.invalid/ordex.git/internal/tools/migrate"
 	"ordex.invalid/ordex.git/internal/tools/workload"
 )
 
 // jsonResult lists the results that --json prints.
 type jsonResult interface {
-	*workload.Result | workload.LoadResult | workload.ExportResult | workload.VerifyResult | chaos.CampaignResult
+	*workload.Result | workload.LoadResult | workload.ExportResult | workload.VerifyResult | chaos.CampaignResult |
+		[]migrate.Finding | []migrate.TableResult
 }
 
 func registerJSONFlag(flags *pflag.FlagSet) *bool {

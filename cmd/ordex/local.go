@@ -32,6 +32,7 @@ func newLocalCommand() *cobra.Command {
 	flags.IntVar(&options.Port, "port", 5432, "SQL port of the first gateway, followed by the others; 0 picks free ports")
 	flags.BoolVar(&options.TLS, "tls", false, "generate certificates and use TLS for clients and between nodes")
 	flags.IntVar(&options.CoreCount, "cores", 0, "number of cores that the thread limits of the processes are sized for (default: all)")
+	flags.DurationVar(&options.ZoneRoundTrip, "zone-round-trip", 0, "delay added to each round trip between nodes of different zones, at most 200ms")
 	getRoleFlags := registerRoleFlags(flags)
 	_ = command.MarkFlagRequired("data-dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -40,6 +40,7 @@ func newRootCommand() *cobra.Command {
 		newChaosCommand(),
 		newDemoCommand(),
 		newImportCommand(),
+		newMigrateCommand(),
 		newBackupCommand(),
 		newDumpCommand(),
 		newRestoreCommand(),

@@ -80,9 +80,26 @@ func hasExited(pid int) bool {
 }
 
 func TestDemo(t *testing.T) {
-	output := requireOrdex(t, "demo", "--orders", "2000")
+	output := requireOrdex(t, "demo")
 	require.Contains(t, output, "(50 rows in")
+	require.Regexp(t, `keys=50 .* stores=[2-9]`, output)
 	require.Contains(t, output, "wrong answers: 0")
+}
+
+func TestZoneRoundTripDelaysCommits(t *testing.T) {
+	const roundTrip = 40 * time.Millisecond
+	_, manifest := startLocal(t, t.TempDir(), "--zone-round-trip", roundTrip.String())
+	connection, err := pgx.Connect(t.Context(), manifest.Gateways[0])
+	require.NoError(t, err)
+	defer connection.Close(t.Context())
+	_, err = connection.Exec(t.Context(), "CREATE TABLE orders (id int PRIMARY KEY)")
+	require.NoError(t, err)
+	for id := range 3 {
+		start := time.Now()
+		_, err = connection.Exec(t.Context(), "INSERT INTO orders VALUES ($1)", id)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, time.Since(start), 2*roundTrip, "the prepare and the commit record each need a second zone")
+	}
 }
 
 func TestLocalClusterContract(t *testing.T) {

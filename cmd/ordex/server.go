@@ -6,6 +6,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"ordex.invalid/ordex.git/internal/api/metaclient"
+	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/node"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/gateway"
@@ -20,6 +22,7 @@ func newMetaCommand() *cobra.Command {
 		config.RegisterFlags, &config.Config, nil, func(ctx context.Context, markReady func()) error {
 			config.Ready = markReady
 			config.Replication.FileSystem = device.NewLogFileSystem()
+			machine.RequestHugeHeap(metaHugeHeapBytes)
 			return meta.Run(ctx, config)
 		})
 }
@@ -50,6 +53,9 @@ var foreignComponents = map[string][]string{
 	"gateway": {"meta", "replication", "store"},
 }
 
+// metaHugeHeapBytes holds the state that a snapshot call and a commit touch.
+const metaHugeHeapBytes = 32 << 20
+
 // minProcs leaves a store a second processor, so that reads do not wait for syncs, merges or scans.
 var minProcs = map[string]int{"meta": 1, "store": 2, "gateway": 1}
 
@@ -62,7 +68,12 @@ func newServerCommand(name, description string, registerFlags func(*pflag.FlagSe
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			ctx := command.Context()
-			return node.Run(ctx, config, network, func(markReady func()) error { return serve(ctx, markReady) })
+			return node.Run(ctx, config, network, func(markReady func()) error {
+				if err := metaclient.CheckClusterVersion(ctx, *network); err != nil {
+					return err
+				}
+				return serve(ctx, markReady)
+			})
 		},
 	}
 	registerFlags(command.Flags())

@@ -15,7 +15,7 @@ import (
 func newWorkloadCommand() *cobra.Command {
 	command := newParentCommand("workload", "Load, drive and verify the shop on any PostgreSQL-protocol server")
 	command.AddCommand(newWorkloadInitCommand(), newWorkloadRunCommand(), newWorkloadExportCommand(),
-		newWorkloadVerifyCommand(), newWorkloadMergeCommand())
+		newWorkloadVerifyCommand(), newWorkloadAuditCommand(), newWorkloadMergeCommand())
 	return command
 }
 
@@ -36,6 +36,7 @@ func newWorkloadInitCommand() *cobra.Command {
 	flags.Int64Var(&options.BucketCount, "hash-buckets", 0, "on Ordex, the hash buckets of orders and line_items, which spread checkouts over that many groups")
 	flags.Int64Var(&options.BatchSize, "batch-size", 10_000, "rows per COPY transaction")
 	flags.IntVar(&options.ConnectionCount, "connections", 0, "number of parallel connections (default: 16 for COPY; for an import one per core, at most 8 per --dsn)")
+	flags.BoolVar(&options.HasSale, "sale", false, "add the stock, balances and foreign keys of the sale mix, also to a loaded shop")
 	flags.BoolVar(&options.UsesCopy, "copy", false, "load Ordex by COPY transactions, like other servers, instead of by a much faster import")
 	flags.Var(&options.Shard, "shard", "the part of the rows that this process loads; shard 0 creates the schema. Start all shards at once")
 	flags.BoolVar(&options.DeferIndexes, "defer-indexes", false, "create the secondary indexes after the rows; with shards, by one more run without --shard")
@@ -61,10 +62,12 @@ func newWorkloadRunCommand() *cobra.Command {
 	flags.StringArrayVar(&options.PeerDSNs, "peer-dsn", nil, "URL of another gateway, through which acknowledged writes are reread at once; repeatable")
 	registerLoadFlags(flags, &options)
 	flags.Float64Var(&options.Rate, "rate", 0, "open loop: reads per second of this process, with writes on top (default: closed loop)")
+	flags.Float64Var(&options.WriteRate, "write-rate", 0, "open loop: write transactions per second of this process (default: from --mix and --rate)")
 	flags.IntVar(&options.ConnectionCount, "connections", 64, "number of connections; an open loop needs several times rate x latency")
 	flags.IntVar(&options.WriteConnectionCount, "write-connections", 0, "open loop: additional connections for writes (default: a quarter of --connections)")
 	flags.DurationVar(&options.Timeout, "timeout", 10*time.Second, "time after which a request and its connection are abandoned")
 	flags.DurationVar(&options.MaxQueueDelay, "max-queue-delay", time.Second, "open loop: drop a request, as a miss, that waits this long for a connection")
+	flags.BoolVar(&options.RetriesRefusals, "retry-refusals", false, "repeat a request at once after SQLSTATE 53000, until --timeout")
 	flags.Var(&options.Shard, "shard", "identifies this process among drivers that run at the same time; each needs its own")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the requests (default: random)")
 	flags.StringVar(&options.WriteLogPath, "write-log", "", "file that records the writes for 'workload verify'")
@@ -90,6 +93,7 @@ func registerLoadFlags(flags *pflag.FlagSet, options *workload.RunOptions) {
 	flags.DurationVar(&options.Warmup, "warmup", options.Warmup, "verified but unmeasured load before the measurement")
 	flags.DurationVar(&options.PageLimit, "page-limit", options.PageLimit, "latency limit of single-table pages")
 	flags.DurationVar(&options.JoinLimit, "join-limit", options.JoinLimit, "latency limit of joins")
+	flags.DurationVar(&options.WriteLimit, "write-limit", 50*time.Millisecond, "latency limit of write transactions")
 	flags.BoolVar(&options.Balance, "balance", false, "move requests off a slow gateway, to the --peer-dsn gateways or else the other --dsn")
 	flags.BoolVar(&options.Literal, "literal", false, "send SQL text with inlined values instead of prepared statements")
 	flags.Func("start-at", "start of the warmup, as RFC 3339 or Unix seconds; give all shards the same", func(text string) (err error) {
@@ -165,6 +169,20 @@ func newWorkloadExportCommand() *cobra.Command {
 		_ = bar.Finish()
 		command.Println("Exports:", result)
 		return errors.Join(err, printJSONLine(command, *asJSON, result))
+	}
+	return command
+}
+
+func newWorkloadAuditCommand() *cobra.Command {
+	var dsns []string
+	command := &cobra.Command{Use: "audit --dsn URL", Short: "Check at one snapshot that stock and balances agree with the orders of the sale mix", Args: cobra.NoArgs}
+	registerDSNFlag(command.Flags(), &dsns)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		orderCount, err := workload.AuditSale(command.Context(), dsns)
+		if err == nil {
+			command.Printf("Stock and balances agree with %d orders\n", orderCount)
+		}
+		return err
 	}
 	return command
 }

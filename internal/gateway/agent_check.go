@@ -27,7 +27,7 @@ const (
 //
 // The latency of statements depends on what clients ask, so it does not compare between gateways. The agent
 // measures fixed work instead: waking on time and taking a snapshot. That is late whenever the gateway lacks
-// CPU, through its own load or another tenant's, or its link is congested. See journal/client-balancing.md.
+// CPU, through its own load or another tenant's, or its link is congested. See journal/decisions/client-balancing.md.
 type agent struct {
 	mutex   sync.Mutex
 	latency time.Duration

@@ -32,6 +32,10 @@ func Run(ctx context.Context, config Config) error {
 		config.MaxConnectionCount = memory.maxConnectionCount
 		slog.Info("--max-connections is reduced to fit --memory-limit", "count", config.MaxConnectionCount)
 	}
+	tempDirectory, err := config.openTempDirectory()
+	if err != nil {
+		return err
+	}
 	serverConfig, err := newServerConfig(config)
 	if err != nil {
 		return err
@@ -64,14 +68,16 @@ func Run(ctx context.Context, config Config) error {
 	defer stopAgent()
 
 	engine := session.NewEngine(client, session.Config{
-		PoolBytes: memory.poolBytes, PlanCacheBytes: memory.planCacheBytes,
-		MaxActiveQueryCount: config.getMaxActiveQueryCount(), SlowQueryThreshold: config.SlowQueryThreshold,
+		PoolBytes: memory.poolBytes, PlanCacheBytes: memory.planCacheBytes, TempDirectory: tempDirectory,
+		MaxActiveQueryCount: config.getMaxActiveQueryCount(), CoreCount: machine.GetCoreCount(), SlowQueryThreshold: config.SlowQueryThreshold,
 	})
 	server := pgwire.NewServer(engine, serverConfig)
 	defer memory.apply(engine.GetMemoryPool())()
 	var background sync.WaitGroup
 	defer background.Wait()
 	background.Go(func() { engine.RunCleanup(ctx) })
+	background.Go(func() { engine.RunMigration(ctx) })
+	background.Go(func() { engine.RunArchiving(ctx) })
 	if !config.DisableSampling {
 		background.Go(func() { engine.RunSampling(ctx) })
 	}

@@ -56,7 +56,7 @@ func planMemory(limit string, storage *kv.Config) (memoryPlan, error) {
 // requestHugePages precedes the large allocations. Huge pages cover at most half of the limit, and nothing of a small
 // one, since they can keep memory resident that the runtime has released.
 func (m memoryPlan) requestHugePages() {
-	const minHeapBytes, maxHeapBytes = 768 << 20, 1536 << 20
+	const minHeapBytes, maxHeapBytes = 384 << 20, 1536 << 20
 	if heapBytes := min(m.runtimeBytes/2, maxHeapBytes); heapBytes >= minHeapBytes && machine.GetCoreCount() > 1 {
 		machine.RequestHugeHeap(int(heapBytes))
 	}

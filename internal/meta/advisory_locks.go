@@ -10,6 +10,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/meta/advisory"
+	"ordex.invalid/ordex.git/internal/meta/objectlock"
 )
 
 func (l *leader) addAdvisoryOwner(ctx context.Context, request *metapb.AdvisoryOwner) (*metapb.AdvisoryVersion, error) {
@@ -29,8 +30,11 @@ func (l *leader) changeAdvisoryLocks(ctx context.Context, request *metapb.Adviso
 	if mustQueue && reply.Result == metapb.AdvisoryResult_ADVISORY_RESULT_APPLIED && !l.holdsAdvisoryLock(ownerID, key) {
 		reply.Result = metapb.AdvisoryResult_ADVISORY_RESULT_BLOCKED
 	}
-	if len(request.Released) > 0 {
+	if len(request.Released)+len(request.ObjectLocks) > 0 {
 		l.lockQueues.Release(ownerID)
+	}
+	if slices.ContainsFunc(request.ObjectLocks, func(lock *metapb.ObjectLock) bool { return lock.State < metapb.LockQueued }) {
+		l.objectLockChanges.Notify()
 	}
 	return reply, err
 }
@@ -45,23 +49,36 @@ func (l *leader) removeAdvisoryOwners(ctx context.Context, request *metapb.Advis
 	for _, id := range request.Ids {
 		l.lockQueues.Release(id)
 	}
+	l.objectLockChanges.Notify()
 	return &metapb.Empty{}, err
 }
 
-// removeAbandonedOwners releases the advisory locks of the gateways that have been silent for pinTimeout.
+// removeAbandonedOwners releases the locks of the gateways that have been silent for pinTimeout. An owner that has only
+// locks of tables and sequences loses them with its row locks, after abandonTimeout.
 func (l *leader) removeAbandonedOwners(ctx context.Context, now time.Time) error {
-	var ownerIDs map[uint64][]uint64
-	l.machine.ReadAdvisoryLocks(func(table *advisory.Table) { ownerIDs = table.GroupOwnersByGateway() })
-	for gatewayID, ids := range ownerIDs {
-		if now.Sub(l.gateways.getPin(gatewayID).receivedAt) <= pinTimeout {
-			continue
+	hasObjectLock := map[uint64]bool{}
+	l.machine.ReadObjectLocks(func(table *objectlock.Table) {
+		for _, lock := range table.ListLocks() {
+			hasObjectLock[lock.OwnerId] = true
 		}
-		slog.Warn("releasing the advisory locks of a silent gateway", "gateway_id", gatewayID, "session_count", len(ids))
-		if _, err := l.removeAdvisoryOwners(ctx, &metapb.AdvisoryOwnerIds{Ids: ids}); err != nil {
-			return err
+	})
+	abandoned := &metapb.AdvisoryOwnerIds{}
+	l.machine.ReadAdvisoryLocks(func(table *advisory.Table) {
+		for gatewayID, ids := range table.GroupOwnersByGateway() {
+			silence := now.Sub(l.gateways.getPin(gatewayID).receivedAt)
+			for _, id := range ids {
+				if silence > pinTimeout || silence > abandonTimeout && hasObjectLock[id] && !table.HasLocks(id) {
+					abandoned.Ids = append(abandoned.Ids, id)
+				}
+			}
 		}
+	})
+	if len(abandoned.Ids) == 0 {
+		return nil
 	}
-	return nil
+	slog.Warn("releasing the locks of silent gateways", "session_count", len(abandoned.Ids))
+	_, err := l.removeAdvisoryOwners(ctx, abandoned)
+	return err
 }
 
 // listAdvisoryBlockers returns the holders that request waits for, as transactions that stay pending.

@@ -6,26 +6,29 @@ import (
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/meta/state"
 )
 
-// maxPinnedTimestamps bounds the commit records that a pin can retain, at about 100 bytes each.
-const maxPinnedTimestamps = 10_000_000
+// recordDelay is how far the record watermark stays behind the present. An older read that meets an old intent costs a second call.
+const recordDelay = time.Second
 
-// One entry examines maxRecordsPerEntry records, in under a millisecond, and snapshots and commits run in the pause after it.
+// One entry examines maxRecordsPerEntry records, in a few milliseconds, and snapshots and commits run in the pause after it.
 const (
-	maxRecordsPerEntry = 2048
+	maxRecordsPerEntry = 8192
 	collectionPause    = 2 * time.Millisecond
 )
 
 func getCollectionInterval(gcDelay time.Duration) time.Duration {
-	return min(max(gcDelay/4, 50*time.Millisecond), 5*time.Second)
+	return min(max(gcDelay/4, 50*time.Millisecond), recordDelay/2)
 }
 
-// collector advances the GC watermark, and tells the state machine which commits each group has resolved.
+// collector advances the watermarks, and tells the state machine which commits each group has resolved.
 type collector struct {
 	leader  *leader
 	history timestampHistory
+	// inherited estimates the history before this leadership.
+	inherited *timestampHistory
 	// targets holds, per group, an earlier required position that its next reports are sure to reach.
 	// The current one may stay ahead of every report of a busy group.
 	targets map[uint32]state.UnresolvedGroup
@@ -36,14 +39,22 @@ func (c *collector) collect(ctx context.Context, now time.Time) error {
 	view, counts := l.machine.GetView(), l.machine.GetCounts()
 	c.history.add(now, view.Timestamp)
 	oldestPin, _ := l.gateways.getOldestPin(now)
-	expired := max(c.history.getTimestampAt(now.Add(-l.config.MaxSnapshotAge)), view.Timestamp-min(view.Timestamp, maxPinnedTimestamps))
+	expired := c.history.getTimestampAt(now.Add(-l.config.MaxSnapshotAge))
 	command := &metapb.CollectGarbageCommand{
-		GcWatermark:    max(expired, min(oldestPin, c.history.getTimestampAt(now.Add(-l.config.GCDelay)))),
+		GcWatermark:    max(expired, min(oldestPin, l.machine.GetPublicationPin(), c.history.getTimestampAt(now.Add(-l.config.GCDelay)))),
 		Resolutions:    c.findResolutions(l.machine.ListUnresolvedGroups(), l.stores.getGroupReport),
 		MaxRecordCount: maxRecordsPerEntry,
 	}
+	if l.machine.GetClusterVersion() < version.Sale {
+		command.GcWatermark = max(command.GcWatermark, getMinWatermarkAtVersion3(view.Timestamp))
+	} else {
+		oldestSentAt, _ := l.gateways.getMinimum(now, func(last pin) uint64 { return last.request.OldestSentAt })
+		command.RecordWatermark = min(oldestSentAt, c.history.getTimestampAt(now.Add(-min(recordDelay, l.config.GCDelay))))
+		command.GcWatermark = min(command.GcWatermark, c.getOldestRetained(now, &view))
+		command.SamplesClock = l.machine.IsClockSampleDue(l.readWallTime())
+	}
 	c.history.dropBelow(command.GcWatermark)
-	if command.GcWatermark <= view.GCWatermark && len(command.Resolutions)+counts.TransactionRecords+counts.DroppedIndexes == 0 {
+	if !command.SamplesClock && command.GcWatermark <= view.GCWatermark && len(command.Resolutions)+counts.TransactionRecords+counts.DroppedIndexes == 0 {
 		return nil
 	}
 	for {

@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/meta/state"
+	"ordex.invalid/ordex.git/internal/meta/state/statetest"
 )
 
 func TestResolutionsFollowABusyGroupsReports(t *testing.T) {
@@ -61,5 +63,30 @@ func TestTimestampHistory(t *testing.T) {
 	history.dropBelow(10)
 	for second, expected := range []uint64{0, 10, 10, 30, 40, 40} {
 		require.Equal(t, expected, history.getTimestampAt(time.Unix(int64(second), 0)))
+	}
+}
+
+func TestEndedTransactionIsAbandonedDespiteAnOlderPin(t *testing.T) {
+	now := time.Unix(0, 0)
+	tracker := newGatewayTracker(now)
+	tracker.record(&metapb.PinRequest{GatewayId: 1, OldestSnapshot: 5, EndedThroughId: 12, OpenIds: []uint64{11}}, nil, now)
+	for id, expected := range map[uint64]bool{10: true, 11: false, 12: true, 13: false} {
+		require.Equal(t, expected, tracker.isAbandoned(&metapb.TransactionRef{Id: id, GatewayId: 1, Snapshot: 9}, now), "ID %d", id)
+	}
+}
+
+func TestNearlyFullDiskShortensTheRetention(t *testing.T) {
+	d, start := statetest.NewDriver(t, statetest.ListAddresses(1)...), time.Unix(0, 0)
+	for range 100 {
+		d.Commit(&metapb.Commit{})
+	}
+	c := &collector{leader: &leader{
+		server: &server{config: Config{HistoryRetention: time.Hour}, machine: d.Machine}, gateways: newGatewayTracker(start), stores: newStoreTracker(start),
+	}}
+	view, now := d.GetView(), start.Add(time.Minute)
+	c.history.add(now, view.Timestamp)
+	for availableGiB, expected := range map[uint64]uint64{25: 0, 20: (view.GCWatermark + view.Timestamp + 1) / 2} {
+		c.leader.stores.heartbeats[1] = heartbeat{receivedAt: now, disk: diskspace.Usage{CapacityBytes: 100 << 30, AvailableBytes: availableGiB << 30}}
+		require.Equal(t, expected, c.getOldestRetained(now, &view))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
 	"ordex.invalid/ordex.git/internal/base/diskspace"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/meta/placement"
 	"ordex.invalid/ordex.git/internal/replication"
 )
@@ -35,6 +36,14 @@ func (d directory) GetDiskUsage(storeID uint32) diskspace.Usage {
 	return d.server.leader.Load().stores.getDiskUsage(storeID)
 }
 
+func (d directory) CanDrainGroups() bool {
+	return !d.server.config.Balancer.Disabled && d.server.node.GetClusterVersion() >= version.Sale
+}
+
+func (d directory) IsLosingRanges(groupID uint32) bool {
+	return d.server.leader.Load().balancer.IsLosingRanges(groupID)
+}
+
 func (d directory) ListGroups() []*replicationpb.GroupRecord {
 	var records []*replicationpb.GroupRecord
 	for _, group := range d.server.machine.GetView().Topology.ListAllGroups() {
@@ -44,6 +53,9 @@ func (d directory) ListGroups() []*replicationpb.GroupRecord {
 }
 
 func (d directory) GetRequiredPosition(groupID uint32) (position replication.Position) {
+	if survivor := d.server.machine.GetRecovery().FindSurvivor(groupID); survivor != nil {
+		return replication.Position{Term: survivor.Term, Index: survivor.Index}
+	}
 	if group := d.server.machine.GetView().Topology.GetGroup(groupID); group != nil {
 		position.Term, position.Index = group.GetRequired()
 	}

@@ -1,15 +1,15 @@
 package meta
 
 import (
-	"cmp"
 	"context"
 	"math"
-	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
 const (
@@ -23,8 +23,10 @@ const (
 // heard from when the leadership began, with an unknown pin.
 type gatewayTracker struct {
 	startedAt time.Time
-	mutex     sync.Mutex
-	pins      map[uint64]pin
+	// isFirstLeader reports that no gateway can be older than the leadership.
+	isFirstLeader bool
+	mutex         sync.Mutex
+	pins          map[uint64]pin
 }
 
 type pin struct {
@@ -32,20 +34,18 @@ type pin struct {
 	receivedAt           time.Time
 	conn                 *transport.Conn
 	unreachableAddresses []string
-	registrationID       uint64
+	request              *metapb.PinRequest
 }
 
 func newGatewayTracker(now time.Time) *gatewayTracker {
 	return &gatewayTracker{startedAt: now, pins: map[uint64]pin{}}
 }
 
-func (t *gatewayTracker) record(request *metapb.PinRequest, conn *transport.Conn, now time.Time) (registrationID uint64) {
+func (t *gatewayTracker) record(request *metapb.PinRequest, conn *transport.Conn, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	last := t.pins[request.GatewayId]
-	registrationID = cmp.Or(last.registrationID, rand.Uint64())
-	t.pins[request.GatewayId] = pin{max(request.OldestSnapshot, last.oldestSnapshot), now, conn, request.UnreachableAddresses, registrationID}
-	return registrationID
+	t.pins[request.GatewayId] = pin{max(request.OldestSnapshot, last.oldestSnapshot), now, conn, request.UnreachableAddresses, request}
 }
 
 func (t *gatewayTracker) getPin(gatewayID uint64) pin {
@@ -58,27 +58,46 @@ func (t *gatewayTracker) getPin(gatewayID uint64) pin {
 	return last
 }
 
-func (t *gatewayTracker) isAbandoned(transaction *metapb.TransactionRef, now time.Time) bool {
-	last := t.getPin(transaction.GatewayId)
-	return now.Sub(last.receivedAt) > abandonTimeout || transaction.Snapshot < last.oldestSnapshot
+// waitForHeartbeats returns when every gateway that runs has had the time to send a heartbeat to this leader.
+func (t *gatewayTracker) waitForHeartbeats(ctx context.Context) error {
+	if remaining := 2*metapb.HeartbeatInterval - time.Since(t.startedAt); remaining > 0 && !t.isFirstLeader {
+		return wait.Sleep(ctx, remaining)
+	}
+	return nil
 }
 
-// getOldestPin returns the oldest pinned snapshot, 0 if it is not yet known, and the number of gateways.
-func (t *gatewayTracker) getOldestPin(now time.Time) (oldest uint64, gatewayCount int) {
+func (t *gatewayTracker) isSilent(gatewayID uint64) bool {
+	return time.Since(t.getPin(gatewayID).receivedAt) > abandonTimeout
+}
+
+func (t *gatewayTracker) isAbandoned(transaction *metapb.TransactionRef, now time.Time) bool {
+	last := t.getPin(transaction.GatewayId)
+	_, isOpen := slices.BinarySearch(last.request.GetOpenIds(), transaction.Id)
+	hasEnded := last.request != nil && transaction.Id != 0 && transaction.Id <= last.request.EndedThroughId && !isOpen
+	return now.Sub(last.receivedAt) > abandonTimeout || transaction.Snapshot < last.oldestSnapshot || hasEnded
+}
+
+// getMinimum returns the lowest result of getValue among the gateways' last heartbeats, or 0 if those are not yet known.
+func (t *gatewayTracker) getMinimum(now time.Time, getValue func(pin) uint64) (minimum uint64, gatewayCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if now.Sub(t.startedAt) > abandonTimeout {
-		oldest = math.MaxUint64
+		minimum = math.MaxUint64
 	}
 	for gatewayID, last := range t.pins {
 		if now.Sub(last.receivedAt) > pinTimeout {
 			delete(t.pins, gatewayID)
 		} else if last.oldestSnapshot != math.MaxUint64 {
-			oldest = min(oldest, last.oldestSnapshot)
+			minimum = min(minimum, getValue(last))
 			gatewayCount++
 		}
 	}
-	return oldest, gatewayCount
+	return minimum, gatewayCount
+}
+
+// getOldestPin returns the oldest pinned snapshot, 0 if it is not yet known, and the number of gateways.
+func (t *gatewayTracker) getOldestPin(now time.Time) (oldest uint64, gatewayCount int) {
+	return t.getMinimum(now, func(last pin) uint64 { return last.oldestSnapshot })
 }
 
 // getConns returns the connection of each gateway that has not withdrawn its pin, by gateway ID.
@@ -116,8 +135,8 @@ func (t *gatewayTracker) hasExited(gatewayID uint64, now time.Time) bool {
 
 func (s *server) handlePin(encoded []byte, responder transport.Responder) {
 	handle := newLeaderHandler(s, func(l *leader, _ context.Context, request *metapb.PinRequest) (*metapb.PinReply, error) {
-		registrationID := l.gateways.record(request, responder.Conn(), time.Now())
-		return &metapb.PinReply{ClusterVersion: uint32(l.node.GetClusterVersion()), Hints: l.buildHints(), RegistrationId: registrationID}, nil
+		l.gateways.record(request, responder.Conn(), time.Now())
+		return &metapb.PinReply{ClusterVersion: uint32(l.node.GetClusterVersion()), Hints: l.buildHints()}, nil
 	})
 	responder.Reply(handle(context.Background(), encoded))
 }
@@ -125,8 +144,11 @@ func (s *server) handlePin(encoded []byte, responder transport.Responder) {
 // abort logs only the transactions that are undecided and may be aborted.
 func (l *leader) abort(ctx context.Context, request *metapb.AbortRequest) (*metapb.StatusReply, error) {
 	reply, now := l.machine.GetStatuses(request.Transactions), time.Now()
-	command := &metapb.AbortRequest{}
+	command := &metapb.AbortRequest{IsByOwner: request.IsByOwner}
 	for i, transaction := range request.Transactions {
+		if transaction.Snapshot > reply.Timestamp {
+			return nil, metapb.ErrRetry // A leader of a timeline that a recovery has discarded must not decide a later transaction.
+		}
 		if reply.Statuses[i].Decision == metapb.Decision_DECISION_PENDING && (!request.OnlyAbandoned || l.gateways.isAbandoned(transaction, now)) {
 			command.Transactions = append(command.Transactions, transaction)
 		}

@@ -8,7 +8,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/meta/state"
 	"ordex.invalid/ordex.git/internal/replication"
 )
@@ -16,10 +18,13 @@ import (
 // leadershipPollTimeout ends a long poll at a member that has not become the leader.
 const leadershipPollTimeout = 500 * time.Millisecond
 
+// largeCommitBatchBytes is the size of some 60 checkouts.
+const largeCommitBatchBytes = 12 << 10
+
 func (s *server) registerHandlers() {
 	for _, method := range []transport.Method{
-		metapb.MethodCommit, metapb.MethodReserveCounter,
-		metapb.MethodEditRanges, metapb.MethodBeginMoves, metapb.MethodBeginJob, metapb.MethodUpdateJob,
+		metapb.MethodCommit, metapb.MethodReserveCounter, metapb.MethodEraseJobFailures, metapb.MethodEditSlot, metapb.MethodTruncateChangeLog,
+		metapb.MethodEditRanges, metapb.MethodBeginMoves, metapb.MethodBeginJob, metapb.MethodUpdateJob, metapb.MethodAdvanceRecovery,
 	} {
 		s.node.HandleAsyncCall(method, func(request []byte, responder transport.Responder) { s.logRequest(method, request, responder) })
 	}
@@ -28,12 +33,13 @@ func (s *server) registerHandlers() {
 	s.node.HandleAsyncCall(metapb.MethodWitness, s.handleWitness)
 	s.handleInline(metapb.MethodGetStatuses, newHandler(s.getStatuses))
 	s.node.HandleAsyncCall(metapb.MethodPin, s.handlePin)
-	s.handleInline(metapb.MethodHeartbeat, newLeaderHandler(s, (*leader).recordHeartbeat))
+	s.handleInline(metapb.MethodHeartbeat, newSurveyHandler(s, (*storeSurvey).recordHeartbeat, newLeaderHandler(s, (*leader).recordHeartbeat)))
 	s.handleBlocking(metapb.MethodAwaitLeadership, newHandler(s.awaitLeadership))
-	s.handleBlocking(metapb.MethodRegisterStore, newLeaderHandler(s, (*leader).registerStore))
+	s.handleBlocking(metapb.MethodRegisterStore, newSurveyHandler(s, (*storeSurvey).registerStore, newLeaderHandler(s, (*leader).registerStore)))
 	s.handleBlocking(metapb.MethodSetMembership, newLeaderHandler(s, (*leader).setMembership))
 	s.handleBlocking(metapb.MethodAbort, newLeaderHandler(s, (*leader).abort))
 	s.registerLockHandlers()
+	s.registerChangeLogHandlers()
 	s.handleBlocking(metapb.MethodGetTopology, newLeaderHandler(s, (*leader).getTopology))
 	s.handleBlocking(metapb.MethodRelaySessions, newLeaderHandler(s, (*leader).relaySessionsRequest))
 	s.handleBlocking(metapb.MethodGetJob, newLeaderHandler(s, (*leader).getJob))
@@ -42,6 +48,10 @@ func (s *server) registerHandlers() {
 	s.handleBlocking(metapb.MethodUpgradeCluster, newLeaderHandler(s, (*leader).upgradeCluster))
 	s.handleBlocking(metapb.MethodListMoves, newLeaderHandler(s, (*leader).listMoves))
 	s.handleBlocking(metapb.MethodGetClusterStatus, newLeaderHandler(s, (*leader).getClusterStatus))
+	s.handleBlocking(metapb.MethodPauseBalancer, newLeaderHandler(s, (*leader).pauseBalancer))
+	s.handleBlocking(metapb.MethodBeginRecovery, newLeaderHandler(s, (*leader).beginRecovery))
+	transport.HandleProto(s.node, metapb.MethodPreviewMember, s.previewMember)
+	transport.HandleProto(s.node, metapb.MethodPurgeMember, s.purgeFiles)
 }
 
 // handler turns a request into a reply in the format of metapb.EncodeReply.
@@ -106,7 +116,11 @@ func (s *server) logRequest(method transport.Method, request []byte, responder t
 		responder.Reply(metapb.EncodeReply(nil, metapb.ErrRetry))
 		return
 	}
-	s.replica.ProposeAsync(state.WrapCommand(method, request), func(_ replication.Position, result []byte, err error) {
+	// Snapshot calls must not wait while the batch is applied.
+	if method == metapb.MethodCommit && len(request) >= largeCommitBatchBytes {
+		machine.RequestSpareProcessors()
+	}
+	s.replica.ProposeAsync(s.wrapCommand(method, request), func(_ replication.Position, result []byte, err error) {
 		if err != nil {
 			result = metapb.EncodeReply(nil, convertProposalError(err))
 		}
@@ -115,6 +129,13 @@ func (s *server) logRequest(method transport.Method, request []byte, responder t
 		}
 		responder.Reply(result)
 	})
+}
+
+func (s *server) wrapCommand(method transport.Method, request []byte) []byte {
+	if s.node.GetClusterVersion() < version.Sale {
+		return state.WrapCommand(method, request)
+	}
+	return state.WrapTimedCommand(method, request, s.readWallTime())
 }
 
 func (s *server) awaitLeadership(ctx context.Context, _ *metapb.Empty) (*metapb.LeaderReply, error) {
@@ -134,6 +155,11 @@ func (s *server) getStatuses(_ context.Context, request *metapb.StatusRequest) (
 	reply := s.machine.GetStatuses(request.Transactions)
 	if reply.Timestamp < request.Timestamp {
 		return nil, metapb.ErrRetry
+	}
+	for _, groupID := range request.GroupIds {
+		if group := s.machine.GetView().Topology.GetGroup(groupID); group != nil {
+			reply.Required = append(reply.Required, group.GetRequiredPosition())
+		}
 	}
 	return reply, nil
 }

@@ -22,6 +22,8 @@ type leader struct {
 	stores     *storeTracker
 	balancer   *ranges.Balancer
 	lockQueues *lockqueue.Queues
+	// objectLockChanges follows each change that can unblock a request for a table or a sequence.
+	objectLockChanges wait.Notifier
 }
 
 func (s *server) leadRepeatedly(ctx context.Context) {
@@ -38,30 +40,34 @@ func (s *server) leadRepeatedly(ctx context.Context) {
 
 // lead performs the tasks of the leader until ctx ends.
 func (s *server) lead(ctx context.Context) error {
-	if s.machine.GetClusterID() == 0 {
-		// The version comes first, so that a crash between the two commands cannot leave a new cluster at an old version.
-		newest := &metapb.ClusterVersion{Version: uint32(s.node.Config().Versions.Newest)}
-		if err := s.propose(ctx, metapb.MethodRaiseVersion, newest, nil); err != nil {
-			return err
-		}
+	// The version comes first, so that a crash between the two commands cannot leave a new cluster without one.
+	if err := s.raiseUnsupportedVersion(ctx); err != nil {
+		return err
+	}
+	isFirstLeader := s.machine.GetClusterID() == 0
+	if isFirstLeader {
 		command := &metapb.BootstrapCommand{ClusterId: uint64(s.node.ClusterID()), Settings: &metapb.DatabaseSettings{}}
 		if err := s.propose(ctx, metapb.MethodBootstrap, command, nil); err != nil {
 			return err
 		}
 	}
-	s.node.RaiseClusterVersion(s.machine.GetClusterVersion())
+	if err := s.catchUpWithStores(ctx); err != nil {
+		return err
+	}
 	now := time.Now()
 	stores := newStoreTracker(now)
 	cluster := ranges.Cluster{
 		Machine: s.machine, Node: s.node, Propose: s.propose,
-		GetGroupStatus: s.supervisor.GetGroupStatus, GetDiskUsage: stores.getDiskUsage,
+		GetGroupStatus: s.supervisor.GetGroupStatus, GetDiskUsage: stores.getDiskUsage, CountFittingRows: stores.countFittingRows,
 	}
 	l := &leader{server: s, gateways: newGatewayTracker(now), relays: semaphore.NewWeighted(maxRelayCount), stores: stores, balancer: ranges.NewBalancer(cluster, s.config.Balancer)}
+	l.gateways.isFirstLeader = isFirstLeader
 	l.lockQueues = lockqueue.New(s.machine.GetStatuses)
 	s.leader.Store(l)
 	defer s.leader.Store(nil)
 	leaderGauge.Set(1)
 	defer leaderGauge.Set(0)
+	defer l.registerHealthMetrics()()
 	slog.Info("leading meta", "position", s.replica.GetAppliedPosition().String())
 
 	collector := &collector{leader: l}
@@ -75,7 +81,19 @@ func (s *server) lead(ctx context.Context) error {
 		repeatTask(ctx, "garbage collection", getCollectionInterval(s.config.GCDelay), collector.collect)
 	})
 	tasks.Go(func() { repeatTask(ctx, "dropping lost groups", metapb.HeartbeatInterval, l.dropLostGroups) })
+	tasks.Go(func() {
+		repeatTask(ctx, "dropping drained groups", metapb.HeartbeatInterval, (&groupRemover{leader: l}).dropDrainedGroups)
+	})
 	tasks.Go(func() { repeatTask(ctx, "releasing advisory locks", metapb.HeartbeatInterval, l.removeAbandonedOwners) })
+	tasks.Go(func() { repeatTask(ctx, "starting the change log", metapb.HeartbeatInterval/4, l.confirmCapture) })
+	tasks.Go(func() { repeatTask(ctx, "truncating the change log", truncationInterval, l.truncateChangeLog) })
+	tasks.Go(func() {
+		defer slotLagGauge.Reset()
+		repeatTask(ctx, "monitoring slots", metapb.HeartbeatInterval, (&slotMonitor{leader: l}).checkSlots)
+	})
+	tasks.Go(func() {
+		repeatTask(ctx, "reopening recovered groups", metapb.HeartbeatInterval/2, func(ctx context.Context, _ time.Time) error { return ranges.ReopenGroups(ctx, cluster) })
+	})
 	tasks.Wait()
 	return nil
 }

@@ -18,6 +18,8 @@ func (s *server) registerLockHandlers() {
 	s.handleBlocking(metapb.MethodAddAdvisoryOwner, newLeaderHandler(s, (*leader).addAdvisoryOwner))
 	s.handleBlocking(metapb.MethodChangeAdvisoryLocks, newLeaderHandler(s, (*leader).changeAdvisoryLocks))
 	s.handleBlocking(metapb.MethodRemoveAdvisoryOwners, newLeaderHandler(s, (*leader).removeAdvisoryOwners))
+	s.handleBlocking(metapb.MethodWaitForObjectLock, newLeaderHandler(s, (*leader).waitForObjectLock))
+	s.handleBlocking(metapb.MethodSyncGateways, newLeaderHandler(s, (*leader).syncGateways))
 	s.handleBlocking(metapb.MethodConfirmStatuses, newLeaderHandler(s, (*leader).confirmStatuses))
 	s.handleInline(metapb.MethodGetLastWrite, newHandler(func(_ context.Context, request *metapb.LastWriteRequest) (*metapb.LastWriteReply, error) {
 		return s.machine.GetLastWrite(request)
@@ -52,15 +54,19 @@ func (l *leader) releaseLocks(_ context.Context, request *metapb.LockReleaseRequ
 	return &metapb.Empty{}, nil
 }
 
-func (l *leader) listLocks(_ context.Context, request *metapb.LockListRequest) (*metapb.LockListReply, error) {
-	reply, waits := &metapb.LockListReply{}, l.lockQueues.ListWaits()
+func (l *leader) listLocks(ctx context.Context, request *metapb.LockListRequest) (*metapb.LockListReply, error) {
+	reply := &metapb.LockListReply{Locks: l.listObjectLocks(ctx, request.IncludesGranted)}
+	waits := l.lockQueues.ListWaits()
 	l.machine.ReadAdvisoryLocks(func(table *advisory.Table) {
 		if request.IncludesGranted {
-			reply.Locks = table.ListLocks()
+			reply.Locks = append(reply.Locks, table.ListLocks()...)
 		}
 		for wait, blockerIDs := range waits {
 			status := &metapb.LockStatus{
 				Owner: table.DescribeOwner(wait.Transaction.Id), AdvisoryLock: wait.AdvisoryLock, WaitTime: time.Unix(0, wait.StartTime).UnixMicro(),
+			}
+			if wait.AdvisoryLock == nil {
+				status.Key = wait.Key
 			}
 			for _, id := range blockerIDs {
 				status.Blockers = append(status.Blockers, table.DescribeOwner(id))

@@ -2,7 +2,6 @@ package meta
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -10,36 +9,34 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/transport"
-	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
 // describeTimeout is how long a node has to describe itself.
 const describeTimeout = time.Second
 
-// adoptClusterVersion makes the handshakes of this member require the version in its state.
-func (s *server) adoptClusterVersion() error {
-	active, newest := s.machine.GetClusterVersion(), s.node.Config().Versions.Newest
-	if active > newest {
-		return fmt.Errorf("the cluster has been upgraded to version %d, but this binary implements only version %d", active, newest)
+// listServerAddresses returns the addresses of the meta members and the stores, by name.
+func (s *server) listServerAddresses() map[string]string {
+	addresses := map[string]string{}
+	for _, address := range s.config.MetaAddresses {
+		addresses["meta "+address] = address
 	}
-	s.node.RaiseClusterVersion(active)
-	return nil
+	for _, store := range s.machine.GetView().Topology.ListStores() {
+		if store.Membership != metapb.Membership_MEMBERSHIP_REMOVED && !store.Replaced {
+			addresses["store "+store.Address] = store.Address
+		}
+	}
+	return addresses
 }
 
 // listPeers returns every node that may take part in the cluster, by name.
 func (l *leader) listPeers() map[string]transport.Caller {
 	peers := map[string]transport.Caller{}
-	for _, address := range l.config.MetaAddresses {
-		peers["meta "+address] = l.node.GetPeer(address, transport.ClassControl)
-	}
-	for _, store := range l.machine.GetView().Topology.ListStores() {
-		if store.Membership != metapb.Membership_MEMBERSHIP_REMOVED && !store.Replaced {
-			peers["store "+store.Address] = l.node.GetPeer(store.Address, transport.ClassControl)
-		}
+	for name, address := range l.listServerAddresses() {
+		peers[name] = l.node.GetPeer(address, transport.ClassControl)
 	}
 	for gatewayID, conn := range l.gateways.getConns() {
 		if !l.gateways.hasExited(gatewayID, time.Now()) {
-			peers[metapb.GatewayNamePrefix+conn.GetRemoteAddress()] = conn
+			peers["gateway "+conn.GetRemoteAddress()] = conn
 		}
 	}
 	return peers
@@ -63,35 +60,4 @@ func (l *leader) listNodes(ctx context.Context, _ *metapb.Empty) (*metapb.NodesR
 	}
 	calls.Wait()
 	return reply, nil
-}
-
-func (l *leader) upgradeCluster(ctx context.Context, _ *metapb.Empty) (*metapb.ClusterVersion, error) {
-	if err := wait.Sleep(ctx, time.Until(l.gateways.getReconnectTime())); err != nil {
-		return nil, err
-	}
-	listing, err := l.listNodes(ctx, nil)
-	if err != nil {
-		return nil, err
-	}
-	target := &metapb.ClusterVersion{Version: listing.ClusterVersion}
-	for _, node := range listing.Nodes {
-		target.Version = max(target.Version, node.NewestVersion)
-	}
-	for _, node := range listing.Nodes {
-		if node.NewestVersion == 0 {
-			return nil, fmt.Errorf("%s does not answer: start it or remove it from the cluster", node.Name)
-		}
-		if node.NewestVersion < target.Version {
-			return nil, fmt.Errorf("%s implements cluster version %d, expected %d: upgrade its binary", node.Name, node.NewestVersion, target.Version)
-		}
-	}
-	active := &metapb.ClusterVersion{}
-	if err := l.propose(ctx, metapb.MethodRaiseVersion, target, active); err != nil {
-		return nil, err
-	}
-	if err := l.adoptClusterVersion(); err != nil {
-		return nil, err
-	}
-	_, err = l.listNodes(ctx, nil) // The calls announce the version.
-	return active, err
 }

@@ -7,6 +7,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/meta/placement"
 	"ordex.invalid/ordex.git/internal/meta/state"
@@ -42,8 +44,10 @@ type server struct {
 	supervisor *placement.Supervisor
 	// leader is nil unless this member leads.
 	leader atomic.Pointer[leader]
+	// survey replaces leader while meta is behind the stores.
+	survey atomic.Pointer[storeSurvey]
 	// membershipMutex is held from the check of a store's change of membership until its outcome.
-	membershipMutex sync.Mutex
+	membershipMutex wait.Mutex
 }
 
 // Run serves until ctx ends or the disk fails.
@@ -92,27 +96,33 @@ func (s *server) openReplica() (err error) {
 	if index < 0 {
 		return fmt.Errorf("the advertised address %s is not in --meta %v", address, s.config.MetaAddresses)
 	}
-	s.machine, err = state.Open(vfs.Default, s.config.DataDirectory)
+	s.machine, err = state.Open(cmp.Or(s.config.FileSystem, vfs.Default), s.config.DataDirectory)
 	if err != nil {
 		return err
 	}
-	if err := s.adoptClusterVersion(); err != nil {
+	machine := versionedMachine{s.machine, s.node}
+	if err := machine.adoptClusterVersion(); err != nil {
 		return err
 	}
-	s.host, s.replica, err = replication.OpenMetaHost(replication.Config{
+	config := replication.Config{
 		Directory: filepath.Join(s.config.DataDirectory, "log"),
 		Transport: s.node,
 		Settings:  s.config.Replication,
 		Self:      replication.Node{ID: uint32(index + 1), Address: address},
-	}, s.config.MetaAddresses, s.machine)
+
+		RuntimeDirectory: s.config.RuntimeDirectory,
+	}
+	if machine.GetClusterVersion() < version.Integrity {
+		config.InspectMetaLog = s.adoptLoggedVersion3
+	}
+	s.host, s.replica, err = replication.OpenMetaHost(config, s.config.MetaAddresses, machine)
 	return err
 }
 
-// announceReadiness reports readiness once the member has applied the bootstrap and knows a leader.
+// announceReadiness reports readiness once the member has applied the bootstrap and a supported version, and knows a leader.
 func (s *server) announceReadiness(ctx context.Context) {
 	for range wait.Tick(ctx, readyPollInterval) {
-		if s.machine.GetClusterID() != 0 && s.replica.GetLeader().ID != 0 {
-			s.node.RaiseClusterVersion(s.machine.GetClusterVersion())
+		if s.machine.GetClusterID() != 0 && s.machine.GetClusterVersion() >= s.node.Config().Versions.Oldest && s.replica.GetLeader().ID != 0 {
 			slog.Info("meta member is ready", "address", s.node.Address(), "leader", s.replica.GetLeader().Address)
 			if s.config.Ready != nil {
 				s.config.Ready()
@@ -124,11 +134,11 @@ func (s *server) announceReadiness(ctx context.Context) {
 
 // propose logs a command and decodes its result into reply, unless that is nil.
 func (s *server) propose(ctx context.Context, method transport.Method, request, reply proto.Message) error {
-	command, err := state.EncodeCommand(method, request)
+	encoded, err := proto.Marshal(request)
 	if err != nil {
 		return err
 	}
-	_, result, err := s.replica.Propose(ctx, command)
+	_, result, err := s.replica.Propose(ctx, s.wrapCommand(method, encoded))
 	if err != nil {
 		return convertProposalError(err)
 	}

@@ -10,7 +10,6 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/transport"
-	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
 const (
@@ -23,8 +22,7 @@ const (
 // relaySessionsRequest passes request to the other gateways that it concerns, and merges their replies.
 // Gateways listen only for clients, so it uses the connections on which their heartbeats arrive.
 func (l *leader) relaySessionsRequest(ctx context.Context, request *metapb.SessionsRequest) (*metapb.SessionsReply, error) {
-	// A new leader knows a gateway only after its next heartbeat.
-	if err := wait.Sleep(ctx, 2*metapb.HeartbeatInterval-time.Since(l.gateways.startedAt)); err != nil {
+	if err := l.gateways.waitForHeartbeats(ctx); err != nil {
 		return nil, err
 	}
 	// A signal has a small reply, and must not wait behind lists.
@@ -49,14 +47,16 @@ func (l *leader) relaySessionsRequest(ctx context.Context, request *metapb.Sessi
 		}
 		calls.Go(func() {
 			// A list does not wait for a gateway that is known to be silent, since other lists wait for it.
-			reply := &metapb.SessionsReply{SilentGatewayCount: 1}
-			if request.Signal != nil || time.Since(l.gateways.getPin(gatewayID).receivedAt) <= abandonTimeout {
-				reply = callGateway(ctx, conn, encoded)
+			reply := &metapb.SessionsReply{}
+			if request.Signal == nil && l.gateways.isSilent(gatewayID) || !callGateway(ctx, conn, metapb.MethodServeSessions, encoded, reply) {
+				reply = &metapb.SessionsReply{SilentGatewayCount: 1}
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			merged.Sessions = append(merged.Sessions, reply.Sessions...)
 			merged.AddStatements(reply.Statements)
+			merged.AddContention(reply.Contention)
+			merged.AddUsage(reply.Usage)
 			merged.IsSignaled = merged.IsSignaled || reply.IsSignaled
 			merged.IsDenied = merged.IsDenied || reply.IsDenied
 			merged.SilentGatewayCount += reply.SilentGatewayCount
@@ -67,12 +67,9 @@ func (l *leader) relaySessionsRequest(ctx context.Context, request *metapb.Sessi
 	return merged, nil
 }
 
-func callGateway(ctx context.Context, conn *transport.Conn, request []byte) *metapb.SessionsReply {
-	reply := &metapb.SessionsReply{}
-	encoded, err := conn.Call(ctx, metapb.MethodServeSessions, request)
-	// `ordex admin check` pins a snapshot as a gateway does, but has neither sessions nor this method.
-	if _, lacksMethod := errors.AsType[*transport.RemoteError](err); !lacksMethod && (err != nil || proto.Unmarshal(encoded, reply) != nil) {
-		return &metapb.SessionsReply{SilentGatewayCount: 1}
-	}
-	return reply
+func callGateway(ctx context.Context, conn *transport.Conn, method transport.Method, request []byte, reply proto.Message) (hasAnswered bool) {
+	encoded, err := conn.Call(ctx, method, request)
+	// `ordex admin check` pins a snapshot as a gateway does, but has neither sessions nor method.
+	_, lacksMethod := errors.AsType[*transport.RemoteError](err)
+	return lacksMethod || err == nil && proto.Unmarshal(encoded, reply) == nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/replication"
 )
@@ -41,13 +42,22 @@ func (l *leader) getClusterStatus(ctx context.Context, _ *metapb.Empty) (*metapb
 		GatewayCount:           uint64(gatewayCount),
 		IsBalanced:             l.supervisor.IsSettled() && l.balancer.IsSettled(),
 		Members:                l.listMembers(),
+		Recovery:               l.describeRecovery(),
 	}
 	for _, store := range view.Topology.ListStores() {
 		last := l.stores.getHeartbeat(store.Id)
-		status.Stores = append(status.Stores, &metapb.StoreStatus{
+		storeStatus := &metapb.StoreStatus{
 			Store: store, DiskCapacityBytes: last.disk.CapacityBytes, DiskAvailableBytes: last.disk.AvailableBytes,
 			LatencyNanoseconds: int64(last.latency), HasSlowDisk: last.hasSlowDisk,
-		})
+		}
+		if l.node.GetClusterVersion() >= version.Sale {
+			load := l.balancer.GetStoreLoad(store.Id)
+			storeStatus.IsStalled, storeStatus.CpuUtilization, storeStatus.ReadKeysPerSecond = last.isStalled, load.CPUUtilization, load.ReadKeysPerSecond
+		}
+		status.Stores = append(status.Stores, storeStatus)
+	}
+	if l.node.GetClusterVersion() >= version.Sale {
+		status.Balancing = l.balancer.GetProgress()
 	}
 	rangeCounts := make([]uint64, len(view.Topology.Groups))
 	for _, table := range view.Catalog.ListTables() {

@@ -6,11 +6,13 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/diskspace"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/meta/placement"
 	"ordex.invalid/ordex.git/internal/replication"
 )
@@ -24,6 +26,8 @@ type storeTracker struct {
 	mutex      sync.Mutex
 	heartbeats map[uint32]heartbeat
 	groups     map[uint32]*metapb.GroupReport
+	// rowLimits combines those of the stores that were heard at the last updateStores.
+	rowLimits atomic.Pointer[metapb.RowLimits]
 }
 
 type heartbeat struct {
@@ -34,6 +38,7 @@ type heartbeat struct {
 	isStalled            bool
 	replicaCount         int
 	unreachableAddresses []string
+	rowLimits            *metapb.RowLimits
 }
 
 func newStoreTracker(now time.Time) *storeTracker {
@@ -46,7 +51,7 @@ func (t *storeTracker) record(request *metapb.HeartbeatRequest, now time.Time) {
 	t.heartbeats[request.StoreId] = heartbeat{
 		receivedAt: now, disk: diskspace.Usage{CapacityBytes: request.DiskCapacityBytes, AvailableBytes: request.DiskAvailableBytes},
 		latency: time.Duration(request.LatencyNanoseconds), hasSlowDisk: request.HasSlowDisk, isStalled: request.IsStalled,
-		replicaCount: len(request.Replicas.GetReplicas()), unreachableAddresses: request.UnreachableAddresses,
+		replicaCount: len(request.Replicas.GetReplicas()), unreachableAddresses: request.UnreachableAddresses, rowLimits: request.RowLimits,
 	}
 	for _, report := range request.Groups {
 		// A deposed leader may still report.
@@ -54,6 +59,18 @@ func (t *storeTracker) record(request *metapb.HeartbeatRequest, now time.Time) {
 			t.groups[groupID] = report
 		}
 	}
+}
+
+func (t *storeTracker) updateRowLimits(now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var combined *metapb.RowLimits
+	for _, last := range t.heartbeats {
+		if last.rowLimits != nil && now.Sub(last.receivedAt) <= storeSilenceTimeout {
+			combined = combined.Combine(last.rowLimits)
+		}
+	}
+	t.rowLimits.Store(combined)
 }
 
 // getHeartbeat returns the store's last heartbeat, or the zero value.
@@ -80,6 +97,10 @@ func (t *storeTracker) getDiskUsage(storeID uint32) diskspace.Usage {
 	return t.getHeartbeat(storeID).disk
 }
 
+func (t *storeTracker) countFittingRows(storeID uint32) int {
+	return int(t.getHeartbeat(storeID).rowLimits.GetMemoryRowBytes() / max(t.rowLimits.Load().GetWidestRowBytes(), encoding.MaxValueBytes))
+}
+
 // getGroupReport returns the group's last report, or nil.
 func (t *storeTracker) getGroupReport(groupID uint32) *metapb.GroupReport {
 	t.mutex.Lock()
@@ -88,18 +109,21 @@ func (t *storeTracker) getGroupReport(groupID uint32) *metapb.GroupReport {
 }
 
 // registerStore refuses a second process with a store's ID while the first answers (I23).
-func (l *leader) registerStore(ctx context.Context, request *metapb.RegisterStoreRequest) (*metapb.RegisterStoreReply, error) {
-	for _, store := range l.machine.GetView().Topology.ListStores() {
+func (s *server) registerStore(ctx context.Context, request *metapb.RegisterStoreRequest) (*metapb.RegisterStoreReply, error) {
+	for _, store := range s.machine.GetView().Topology.ListStores() {
 		if store.DiskId != request.DiskId || store.Address == request.Address {
 			continue
 		}
-		if replication.NewCoordinator(l.node).IsRunning(ctx, replication.Node{ID: store.Id, Address: store.Address}) {
+		if replication.NewCoordinator(s.node).IsRunning(ctx, replication.Node{ID: store.Id, Address: store.Address}) {
 			return nil, fmt.Errorf("store %d is already running at %s, with a copy of this data directory", store.Id, store.Address)
 		}
 	}
 	reply := &metapb.RegisterStoreReply{}
-	err := l.propose(ctx, metapb.MethodRegisterStore, request, reply)
-	reply.ClusterVersion = uint32(l.node.GetClusterVersion())
+	err := s.propose(ctx, metapb.MethodRegisterStore, request, reply)
+	if leader := s.leader.Load(); leader != nil {
+		reply.RowLimits = leader.stores.rowLimits.Load()
+	}
+	reply.ClusterVersion = uint32(s.node.GetClusterVersion())
 	return reply, err
 }
 
@@ -132,7 +156,7 @@ func (l *leader) recordHeartbeat(_ context.Context, request *metapb.HeartbeatReq
 		return &metapb.HeartbeatReply{IsSuperseded: true}, nil
 	}
 	l.stores.record(request, time.Now())
-	l.balancer.AddSamples(request.Load.GetSamples())
+	l.balancer.AddLoadReport(store.Id, request.Load)
 	gcWatermark, unpublishedIndexIDs := l.machine.GetUnpublishedIndexes()
 	reply := &metapb.HeartbeatReply{
 		Timestamp:           view.Timestamp,
@@ -140,6 +164,8 @@ func (l *leader) recordHeartbeat(_ context.Context, request *metapb.HeartbeatReq
 		UnpublishedIndexIds: unpublishedIndexIDs,
 		Membership:          store.Membership,
 		Hints:               l.buildHints(),
+		Capture:             l.machine.GetCaptureSettings(),
+		RowLimits:           l.stores.rowLimits.Load(),
 	}
 	reply.IsBypassed = !l.stores.isLive(view.Topology, store.Id, time.Now())
 	if request.IsStalled {
@@ -153,6 +179,7 @@ func (l *leader) recordHeartbeat(_ context.Context, request *metapb.HeartbeatReq
 // updateStores publishes changes of liveness, and removes decommissioned stores that hold no replica.
 func (l *leader) updateStores(ctx context.Context, now time.Time) error {
 	l.updateGauges()
+	l.stores.updateRowLimits(now)
 	topology := l.machine.GetView().Topology
 	liveness := &metapb.SetLivenessCommand{}
 	removal := &metapb.SetMembershipCommand{Membership: metapb.Membership_MEMBERSHIP_REMOVED}

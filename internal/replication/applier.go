@@ -7,12 +7,17 @@ import (
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"ordex.invalid/ordex.git/internal/base/invariant"
+	"ordex.invalid/ordex.git/internal/base/machine"
 )
 
 const (
 	// maxApplyBytes bounds one call of StateMachine.Apply.
 	maxApplyBytes = 1 << 20
-	// maxInlineApplyBytes bounds the work that the loop and TryApply do themselves.
+	// maxLoopApplyBytes bounds the work that a store's loop does itself, to some ten small prepares.
+	maxLoopApplyBytes = 2 << 10
+	// maxInlineApplyBytes bounds the work that TryApply, and the loops of meta and of a store with few cores, do themselves.
 	maxInlineApplyBytes = 64 << 10
 	// maxBacklogBytes is how far a group may commit ahead of its background apply.
 	// Beyond it the loop waits, which slows the leader down.
@@ -36,6 +41,8 @@ type applier struct {
 	admittedEpoch uint32
 	entries       []Entry
 	claimed       []proposal
+	// isOnLoop leaves the replies to flushLinks, so that those of all groups share a write.
+	isOnLoop bool
 }
 
 func (a *applier) unlock() {
@@ -90,6 +97,9 @@ func (a *applier) applyBatch(committed Position, maxBytes uint64, allowOversized
 		}
 		a.entries = append(a.entries, command)
 	}
+	if invariant.IsShared() {
+		a.assertSameEntries(committed)
+	}
 	a.claimed = r.proposals.claim(a.entries, a.claimed)
 	err = a.stateMachine.Apply(a.entries)
 	if err != nil {
@@ -101,8 +111,13 @@ func (a *applier) applyBatch(committed Position, maxBytes uint64, allowOversized
 		for i := range a.claimed {
 			p := &a.claimed[i]
 			p.finish(p.position, a.entries[p.position.Index-applied.Index-1].Result, nil)
+			if a.isOnLoop && p.output != nil {
+				r.host.scheduleFlush(p.output)
+			}
 		}
-		flushOutputs(a.claimed)
+		if !a.isOnLoop {
+			flushOutputs(a.claimed)
+		}
 	}
 	clear(a.entries)
 	clear(a.claimed)
@@ -125,26 +140,31 @@ func (a *applier) applyAll(committed Position) {
 func (m *member) applyCommitted() {
 	a := &m.applier
 	committed := m.committed
-	backlogBytes := m.backlogBytes
+	backlogBytes, widestBytes := m.backlogBytes, int64(m.widestBacklogBytes)
 	isApplied := m.GetAppliedPosition().Index >= committed.Index
 	if isApplied {
-		m.backlogBytes = 0
+		m.backlogBytes, m.widestBacklogBytes = 0, 0
 	}
 	if isApplied || m.isRestoring || m.isApplyingInBackground && backlogBytes < maxBacklogBytes {
 		a.notifyReaders()
 		return
 	}
-	m.backlogBytes = 0
+	m.backlogBytes, m.widestBacklogBytes = 0, 0
 	a.mutex.Lock()
-	if backlogBytes <= maxInlineApplyBytes && !a.isApplySlow() || m.isApplyingInBackground {
+	isSmall := backlogBytes <= maxLoopApplyBytes || (m.groupID == metaGroupID || !machine.HasCoresForWorkers()) && backlogBytes <= maxInlineApplyBytes
+	if isSmall && !a.isApplySlow() || m.isApplyingInBackground {
+		a.isOnLoop = true
 		a.applyAll(committed)
+		a.isOnLoop = false
 		a.unlock()
 		return
 	}
 	// The goroutine takes over the mutex, so the state cannot be wiped before it starts.
 	m.isApplyingInBackground = true
+	m.host.applyingBytes.Add(widestBytes)
 	m.host.goroutines.Go(func() {
 		a.applyAll(committed)
+		m.host.applyingBytes.Add(-widestBytes)
 		a.unlock()
 		m.host.inbox.addTask(func() {
 			m.isApplyingInBackground = false

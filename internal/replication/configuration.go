@@ -31,12 +31,13 @@ type peerHealth struct {
 	// isDisconnected is true from the loss of the connection until the next answer.
 	isDisconnected atomic.Bool
 	// hasSlowDisk also stands for the other reasons against a successor: damage, and no contact with meta.
-	hasSlowDisk atomic.Bool
+	hasSlowDisk, hasSteadyDisk atomic.Bool
 	// hasReportedDisk is false until the first acknowledgment of a period of leadership.
 	hasReportedDisk atomic.Bool
 	diskLevel       atomic.Uint32
 	headroomBytes   atomic.Uint64
 	memoryPercent   atomic.Uint32
+	isCongested     atomic.Bool
 }
 
 // configuration is a replica's immutable view of a Membership. A replica that is
@@ -65,6 +66,8 @@ func (h *Host) newConfiguration(membership *replicationpb.Membership, selfID uin
 			added.peerHealth = known.peerHealth
 		} else {
 			added.contactTick.Store(h.tick.Load())
+			// A new voter that was no learner can be a placeholder (findMissingMetaVoter), which never answers.
+			added.isDisconnected.Store(!added.isLearner && previous.isAdmitted() && previous.getEpoch() == membership.GetEpoch())
 			// After a restart on full disks, no write is admitted before the followers have answered.
 			added.diskLevel.Store(min(h.getDiskLevel(), diskAtReserve))
 		}

@@ -7,11 +7,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/replication/logstore"
 )
 
 // handleControl serves a Coordinator. It answers once the effect is durable.
 func (h *Host) handleControl(ctx context.Context, request *replicationpb.ControlRequest) (*replicationpb.ReplicaState, error) {
-	if request.GetNodeId() != h.self.ID {
+	listsMembers := request.GetNodeId() == anyNodeID && request.GetAction() == replicationpb.ControlRequest_ACTION_INSPECT
+	if request.GetNodeId() != h.self.ID && !listsMembers {
 		return nil, fmt.Errorf("%s is node %d, not node %d", h.self.Address, h.self.ID, request.GetNodeId())
 	}
 	var state *replicationpb.ReplicaState
@@ -23,6 +25,9 @@ func (h *Host) handleControl(ctx context.Context, request *replicationpb.Control
 		state = &replicationpb.ReplicaState{HoldsRequired: required == Position{}}
 		if replica := h.GetReplica(request.GetGroupId()); replica != nil {
 			state = replica.member.describeState(required)
+			if listsMembers {
+				state.Members = replica.assignment.Load().GetVoters()
+			}
 		}
 		return nil
 	})
@@ -41,16 +46,16 @@ func (h *Host) executeControl(request *replicationpb.ControlRequest) error {
 	switch request.GetAction() {
 	case replicationpb.ControlRequest_ACTION_INSPECT:
 		return nil
-	case replicationpb.ControlRequest_ACTION_FENCE:
+	case replicationpb.ControlRequest_ACTION_PROMISE:
 		replica, err := h.getOrAddReplica(request.GetGroupId())
 		h.stopOnError(err)
 		if err != nil {
 			return err
 		}
-		return replica.member.fence(request.GetEpoch())
+		return replica.member.promiseEpoch(request.GetEpoch())
 	case replicationpb.ControlRequest_ACTION_FORM:
 		if isAddressee {
-			return replica.member.form(request.GetMembership())
+			return replica.member.form(request.GetMembership(), request.GetCommand())
 		}
 	case replicationpb.ControlRequest_ACTION_REMOVE:
 		if isAddressee && getLastPosition(replica.log).Index <= request.GetMaxIndex() &&
@@ -63,24 +68,28 @@ func (h *Host) executeControl(request *replicationpb.ControlRequest) error {
 	return fmt.Errorf("%v does not apply to the replica of group %d on node %d", request.GetAction(), request.GetGroupId(), h.self.ID)
 }
 
-// fence accepts each epoch once, so that two coordinators cannot both form it.
-func (m *member) fence(epoch uint32) error {
+// promiseEpoch accepts each epoch once, so that two coordinators cannot both form it.
+func (m *member) promiseEpoch(epoch uint32) error {
 	if epoch <= m.log.GetPromisedEpoch() || epoch < m.getMinEpoch() {
-		return fmt.Errorf("group %d cannot be fenced at epoch %d, since it has reached epoch %d", m.groupID, epoch, m.getMinEpoch())
+		return fmt.Errorf("group %d cannot promise epoch %d, since it has reached epoch %d", m.groupID, epoch, m.getMinEpoch())
 	}
 	m.log.PromiseEpoch(epoch)
 	m.restart()
 	return nil
 }
 
-// form makes this replica the source of the epoch for which it was fenced.
-func (m *member) form(membership *replicationpb.Membership) error {
+// form makes this replica the source of the epoch that it promised.
+func (m *member) form(membership *replicationpb.Membership, command []byte) error {
 	epoch := membership.GetEpoch()
 	if m.configuration.isAdmitted() || epoch != m.getMinEpoch() || findMember(membership, m.replicaID) == nil {
-		return fmt.Errorf("group %d is no longer fenced at epoch %d", m.groupID, epoch)
+		return fmt.Errorf("group %d is no longer promised to epoch %d", m.groupID, epoch)
 	}
 	m.applier.mutex.Lock()
 	defer m.applier.unlock()
+	// Any entry of the epoch lets a replica lead it, so none may precede command.
+	if len(command) > 0 {
+		m.log.Append([]*raftpb.Entry{logstore.NewEntry(getFirstTerm(epoch), getLastPosition(m.log).Index+1, raftpb.EntryNormal, command)})
+	}
 	membership.Index = getLastPosition(m.log).Index + 1
 	entry, err := m.newFirstEntry(membership)
 	if err != nil {

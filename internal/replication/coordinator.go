@@ -82,10 +82,10 @@ func (c *Coordinator) IsRunning(ctx context.Context, node Node) bool {
 	return len(c.Inspect(ctx, metaGroupID, Position{}, []Node{node})) > 0
 }
 
-// Fence makes nodes leave the epochs below epoch, and returns the state of those that did.
-func (c *Coordinator) Fence(ctx context.Context, groupID, epoch uint32, required Position, nodes []Node) []Response {
+// RequestPromises makes nodes leave the epochs below epoch, and returns the state of those that did.
+func (c *Coordinator) RequestPromises(ctx context.Context, groupID, epoch uint32, required Position, nodes []Node) []Response {
 	responses, _ := c.callAll(ctx, controlTimeout, nodes, &replicationpb.ControlRequest{
-		Action: replicationpb.ControlRequest_ACTION_FENCE, GroupId: groupID, Epoch: epoch, Required: required.encode(),
+		Action: replicationpb.ControlRequest_ACTION_PROMISE, GroupId: groupID, Epoch: epoch, Required: required.encode(),
 	})
 	return responses
 }
@@ -103,61 +103,59 @@ func ChooseSource(responses []Response) (source Response, found bool) {
 
 // chooseCompatibleSource is ChooseSource, except that entries of an epoch that nobody has applied do not outrank a
 // longer log of an earlier epoch. The replicas with that log would otherwise need snapshots.
-func (c *Coordinator) chooseCompatibleSource(ctx context.Context, groupID uint32, fenced []Response) (source Response, found bool) {
+func (c *Coordinator) chooseCompatibleSource(ctx context.Context, groupID uint32, promised []Response) (source Response, found bool) {
 	isHeld := func(position Position, nodes ...Node) bool {
 		_, isHeld := ChooseSource(c.Inspect(ctx, groupID, position, nodes))
 		return isHeld
 	}
 	// Position 1 of a term is covered by every applied entry of that term or a later one.
 	hasApplied := func(term uint64, nodes ...Node) bool { return isHeld(Position{Term: term, Index: 1}, nodes...) }
-	source, found = ChooseSource(fenced)
+	source, found = ChooseSource(promised)
 	epoch := getEpoch(source.State.GetLast().GetTerm())
-	remaining := slices.DeleteFunc(slices.Clone(fenced), func(other Response) bool { return getEpoch(other.State.GetLast().GetTerm()) >= epoch })
+	remaining := slices.DeleteFunc(slices.Clone(promised), func(other Response) bool { return getEpoch(other.State.GetLast().GetTerm()) >= epoch })
 	for {
 		candidate, hasCandidate := ChooseSource(remaining)
 		if !hasCandidate {
 			return source, found
 		}
 		last := decodePosition(candidate.State.GetLast())
-		if !isHeld(last, source.Node) && hasApplied(getFirstTerm(last.Epoch()), candidate.Node) && !hasApplied(last.Term+1, ListResponders(fenced)...) {
+		if !isHeld(last, source.Node) && hasApplied(getFirstTerm(last.Epoch()), candidate.Node) && !hasApplied(last.Term+1, ListResponders(promised)...) {
 			return candidate, true
 		}
 		remaining = slices.DeleteFunc(remaining, func(other Response) bool { return other.Node == candidate.Node })
 	}
 }
 
-// Form starts epoch from the best of the fenced replicas. A source that is not
+// Form starts epoch from the best of the replicas that promised it. A source that is not
 // among voters is a voter too, until the group has replaced it.
-func (c *Coordinator) Form(ctx context.Context, groupID, epoch uint32, recordVersion uint64, voters []Node, fenced []Response) error {
-	source, found := c.chooseCompatibleSource(ctx, groupID, fenced)
+func (c *Coordinator) Form(ctx context.Context, groupID, epoch uint32, recordVersion uint64, voters []Node, promised []Response) error {
+	source, found := c.chooseCompatibleSource(ctx, groupID, promised)
 	if !found {
-		return errors.New("no fenced replica holds the required position")
+		return errors.New("no replica that promised the epoch holds the required position")
 	}
 	if !slices.Contains(voters, source.Node) {
 		voters = append(slices.Clip(voters), source.Node)
 	}
-	return c.formFrom(ctx, groupID, source, &replicationpb.Membership{Epoch: epoch, RecordVersion: recordVersion}, voters, fenced)
+	return c.formFrom(ctx, source, &replicationpb.ControlRequest{GroupId: groupID, Membership: &replicationpb.Membership{Epoch: epoch, RecordVersion: recordVersion}}, voters, promised)
 }
 
-// formFrom adds voters to membership, and starts its epoch from source.
-func (c *Coordinator) formFrom(ctx context.Context, groupID uint32, source Response, membership *replicationpb.Membership, voters []Node, fenced []Response) error {
-	fencedVoterCount := 0
+// formFrom adds voters to the membership of request, and starts its epoch from source.
+func (c *Coordinator) formFrom(ctx context.Context, source Response, request *replicationpb.ControlRequest, voters []Node, promised []Response) error {
+	promisedVoterCount := 0
 	for _, node := range voters {
 		// An absent node gets an ID that no process has, so the quorum keeps its size.
 		voter := &replicationpb.Member{ReplicaId: newReplicaID(), Node: node.encode()}
-		if i := slices.IndexFunc(fenced, func(response Response) bool { return response.Node == node }); i >= 0 {
-			voter.ReplicaId = fenced[i].State.GetReport().GetReplicaId()
-			fencedVoterCount++
+		if i := slices.IndexFunc(promised, func(response Response) bool { return response.Node == node }); i >= 0 {
+			voter.ReplicaId = promised[i].State.GetReport().GetReplicaId()
+			promisedVoterCount++
 		}
-		membership.Members = append(membership.Members, voter)
+		request.Membership.Members = append(request.Membership.Members, voter)
 	}
-	if 2*fencedVoterCount <= len(voters) {
-		return fmt.Errorf("only %d of %d voters were fenced", fencedVoterCount, len(voters))
+	if 2*promisedVoterCount <= len(voters) {
+		return fmt.Errorf("only %d of %d voters promised the epoch", promisedVoterCount, len(voters))
 	}
-	_, err := c.call(ctx, source.Node, &replicationpb.ControlRequest{
-		Action: replicationpb.ControlRequest_ACTION_FORM, GroupId: groupID,
-		ReplicaId: source.State.GetReport().GetReplicaId(), Membership: membership,
-	})
+	request.Action, request.ReplicaId = replicationpb.ControlRequest_ACTION_FORM, source.State.GetReport().GetReplicaId()
+	_, err := c.call(ctx, source.Node, request)
 	return err
 }
 

@@ -57,11 +57,30 @@ func TestGroupLacksSpaceOnlyWithoutAQuorumOfFreeDisks(t *testing.T) {
 		c.waitUntilLeads(first, false)
 		time.Sleep(2 * time.Second)
 		second := c.findLeaderMachine(1)
-		assert.False(t, getReplica(second, 1).LacksSpace())
+		assert.False(t, getReplica(second, 1).IsAtDiskReserve())
 		second.disk.usedPercent.Store(96)
 		c.waitUntilLeads(second, false)
 		time.Sleep(2 * time.Second)
-		assert.True(t, getReplica(c.findLeaderMachine(1), 1).LacksSpace())
+		assert.True(t, getReplica(c.findLeaderMachine(1), 1).IsAtDiskReserve())
+	})
+}
+
+func TestBrieflySilentFollowerMakesNoGroupFull(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		time.Sleep(30 * time.Second)
+		leader, followers := getReplica(c.findLeaderMachine(1), 1), c.listFollowers(1)
+		followers[0].disk.usedPercent.Store(96)
+		time.Sleep(2 * time.Second)
+		c.crash(followers[1])
+		for !leader.AwaitsDiskReports() && !leader.IsAtDiskReserve() {
+			time.Sleep(100 * time.Millisecond)
+		}
+		assert.False(t, leader.IsAtDiskReserve())
+		time.Sleep(5 * time.Second)
+		assert.True(t, leader.IsAtDiskReserve())
+		assert.False(t, leader.AwaitsDiskReports())
+		c.start(followers[1])
+		followers[0].disk.usedPercent.Store(0)
 	})
 }
 
@@ -94,10 +113,10 @@ func TestNewLeaderOfFullDisksNeverAssumesSpace(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		leader := getReplica(c.findLeaderMachine(1), 1)
-		assert.True(t, leader.AwaitsDiskReports() || leader.LacksSpace())
+		assert.True(t, leader.AwaitsDiskReports() || leader.IsAtDiskReserve())
 		time.Sleep(time.Second)
 		assert.False(t, leader.AwaitsDiskReports())
-		assert.True(t, leader.LacksSpace())
+		assert.True(t, leader.IsAtDiskReserve())
 	})
 }
 
@@ -274,7 +293,7 @@ func TestDeletionsUseHalfOfTheReserveAndThenAnAllowance(t *testing.T) {
 		assert.False(t, leader.AdmitDeletion(1))
 		// A refused DELETE gives its space back, and smaller ones must then work.
 		fillFollowers(96)
-		assert.True(t, leader.LacksSpace())
+		assert.True(t, leader.IsAtDiskReserve())
 		assert.True(t, leader.AdmitDeletion(allowanceBytes+1))
 		fillFollowers(0)
 	})

@@ -59,17 +59,24 @@ func (r *Replica) getReportedDiskLevel(leaderIndex uint64) diskLevel {
 	return r.host.getDiskLevel()
 }
 
-// AwaitsDiskReports reports whether a new leader, whose own disk is at its reserve, cannot yet answer LacksSpace.
+// AwaitsDiskReports reports whether the leader cannot yet answer IsAtDiskReserve: that depends on a follower that has only just
+// fallen silent, or the leader is new and at its own reserve.
 func (r *Replica) AwaitsDiskReports() bool {
+	if r.hasEveryQuorumAt(diskAtReserve, 0) && !r.IsAtDiskReserve() {
+		return true
+	}
 	current := r.getStatus()
 	return r.host.getDiskLevel() != diskHasSpace && current.isRaftLeader() && slices.ContainsFunc(current.configuration.peers, func(voter *peer) bool {
 		return !voter.isLearner && !voter.hasReportedDisk.Load() && r.host.isResponsive(voter)
 	})
 }
 
-// LacksSpace reports, on a leader, whether every quorum of the group includes a disk at its reserve. Commands
+// IsAtDiskReserve reports, on a leader, whether every quorum of the group includes a disk at its reserve. Commands
 // that add data must then be refused.
-func (r *Replica) LacksSpace() bool { return r.hasEveryQuorumAt(diskAtReserve) }
+func (r *Replica) IsAtDiskReserve() bool { return r.hasEveryQuorumAt(diskAtReserve, lostFollowerTicks) }
+
+// lostFollowerTicks is the silence after which the space of a follower no longer counts. A busy store is silent for less.
+const lostFollowerTicks = 25
 
 // exhaustedDeletionShare is the part of the headroom that a group may log in deletions and locks while its disks
 // are exhausted. It is small because a disk holds many groups, and writes each key several times.
@@ -78,7 +85,7 @@ const exhaustedDeletionShare = 128
 // AdmitDeletion reports, on a leader, whether a command of deletions and locks may be logged. They take space until
 // they are merged, so they may use only the first half of the reserve, and a fixed allowance beyond it (I24).
 func (r *Replica) AdmitDeletion(sizeBytes int) bool {
-	if !r.hasEveryQuorumAt(diskExhausted) {
+	if !r.hasEveryQuorumAt(diskExhausted, 0) {
 		r.exhaustedDeletionBytes.Store(0)
 		return true
 	}
@@ -92,8 +99,9 @@ func (r *Replica) AdmitDeletion(sizeBytes int) bool {
 	return true
 }
 
-// hasEveryQuorumAt reports, on a leader, whether every quorum of the group includes a disk at level or above.
-func (r *Replica) hasEveryQuorumAt(level diskLevel) bool {
+// hasEveryQuorumAt reports, on a leader, whether every quorum of the group includes a disk at level or above,
+// or an unresponsive follower that has been silent for minSilenceTicks.
+func (r *Replica) hasEveryQuorumAt(level diskLevel, minSilenceTicks int64) bool {
 	current := r.getStatus()
 	voterCount := 1
 	fullCount := 0
@@ -106,7 +114,7 @@ func (r *Replica) hasEveryQuorumAt(level diskLevel) bool {
 			continue
 		}
 		voterCount++
-		if !r.host.isResponsive(voter) {
+		if !r.host.isResponsive(voter) && r.host.tick.Load()-voter.contactTick.Load() >= minSilenceTicks {
 			silentCount++
 		} else if voter.diskLevel.Load() >= level {
 			fullCount++

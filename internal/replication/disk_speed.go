@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"ordex.invalid/ordex.git/internal/base/version"
 )
 
 // A leader syncs every entry, so a slow disk under it slows all writes of its
@@ -17,6 +19,9 @@ const (
 	slowDiskTicks = 3
 	// bypassedTicks is how long a leader whose data is blocked waits for a good successor before it accepts any.
 	bypassedTicks = 15
+	// diskRecoveryDelay is how long a node is a poor successor after it has resigned for the stalls of its disk. A
+	// follower syncs too rarely to tell sooner whether they have ended.
+	diskRecoveryDelay = 2 * time.Minute
 )
 
 // diskSpeed classifies the disk of a Host by its recent fsyncs.
@@ -25,17 +30,37 @@ type diskSpeed struct {
 	wasLastSyncSlow atomic.Bool
 	// failingCount counts consecutive fsyncs above failingSyncDuration.
 	failingCount atomic.Int64
+	// stalls has the first fsync of each such run. It belongs to the loop.
+	stalls stallHistory
+	// These are nil, or the times of the last slow fsync and of the last resignation for stalls.
+	slowSyncTime, resignationTime atomic.Pointer[time.Time]
 
 	isDataBlocked, isBypassed atomic.Bool
 }
 
 func (d *diskSpeed) recordSync(duration time.Duration) {
 	d.wasLastSyncSlow.Store(duration > slowSyncDuration)
-	if duration > failingSyncDuration {
-		d.failingCount.Add(1)
-	} else {
-		d.failingCount.Store(0)
+	if duration > slowSyncDuration {
+		d.slowSyncTime.Store(new(time.Now()))
 	}
+	if duration <= failingSyncDuration {
+		d.failingCount.Store(0)
+	} else if d.failingCount.Add(1) == 1 {
+		d.stalls.record(duration)
+	}
+}
+
+func isWithin(event *time.Time, duration time.Duration) bool {
+	return event != nil && time.Since(*event) < duration
+}
+
+func (d *diskSpeed) isSlowAsSuccessor() bool {
+	return d.wasLastSyncSlow.Load() || d.isDataBlocked.Load() || isWithin(d.resignationTime.Load(), diskRecoveryDelay)
+}
+
+// hasSteadyDisk is false below cluster version 4, whose heartbeats cannot report it.
+func (h *Host) hasSteadyDisk() bool {
+	return !isWithin(h.diskSpeed.slowSyncTime.Load(), stallWindow) && h.network.getClusterVersion() >= version.Sale
 }
 
 // HasSlowDisk reports whether the last several fsyncs were all very slow.
@@ -70,6 +95,21 @@ func (m *member) resignIfDiskIsSlow() {
 	l.slowDiskTickCount++
 	if l.slowDiskTickCount >= slowDiskTicks {
 		m.resign(m.canLeadWell)
+	}
+}
+
+// resignIfDiskStalls needs a majority of steady disks. One is no evidence, since a follower outside the majority that
+// commits syncs too rarely to meet the stalls of a fault that all disks have.
+func (m *member) resignIfDiskStalls() {
+	speed := &m.host.diskSpeed
+	if speed.stalls.getRecurringDuration(0) == 0 {
+		return
+	}
+	steady := slices.DeleteFunc(slices.Clone(m.configuration.peers), func(follower *peer) bool {
+		return !follower.hasSteadyDisk.Load() || !m.canLeadWell(follower)
+	})
+	if 2*len(steady) > len(listVoterNodeIDs(m.configuration.membership)) && m.resign(func(follower *peer) bool { return slices.Contains(steady, follower) }) {
+		speed.resignationTime.Store(new(time.Now()))
 	}
 }
 

@@ -53,12 +53,12 @@ func (c *cluster) divergeFromFollower(discardedCount int) (source *machine, dive
 	record.Epoch++
 	require.NoError(c.t, directory.PutGroups(c.t.Context(), []*replicationpb.GroupRecord{record}))
 	coordinator := c.network.NewEndpoint(c.t.Context(), "coordinator").NewCoordinator()
-	fenced := coordinator.Fence(c.t.Context(), 1, record.GetEpoch(), directory.GetRequiredPosition(1), nodes)
-	require.Len(c.t, fenced, len(nodes))
-	for _, response := range fenced[1:] {
+	promised := coordinator.RequestPromises(c.t.Context(), 1, record.GetEpoch(), directory.GetRequiredPosition(1), nodes)
+	require.Len(c.t, promised, len(nodes))
+	for _, response := range promised[1:] {
 		response.State.HoldsRequired = false
 	}
-	require.NoError(c.t, coordinator.Form(c.t.Context(), 1, record.GetEpoch(), record.GetVersion(), nodes, fenced))
+	require.NoError(c.t, coordinator.Form(c.t.Context(), 1, record.GetEpoch(), record.GetVersion(), nodes, promised))
 	time.Sleep(10 * time.Second)
 	return source, diverged
 }

@@ -20,6 +20,8 @@ type election struct {
 	campaignTick, nextCampaignTick int64
 	nextJoinTick                   int64
 	lastLeaderID                   uint64
+	// stepDownTerm is the term whose leader has stepped down since the last tick, or 0.
+	stepDownTerm uint64
 }
 
 func (m *member) getLeaderSilenceTicks() int64 {
@@ -31,10 +33,14 @@ func (m *member) handleTick() {
 	m.applier.notifyReaders()
 	m.reviewLoggedFiles()
 	m.handleDamage()
+	m.recordSlowLeader()
 	if m.leading != nil {
 		m.handleLeaderTick()
 		return
 	}
+	// The leader's last heartbeat or append may have arrived after its notice.
+	m.followStepDown()
+	m.election.stepDownTerm = 0
 	silence := m.getLeaderSilenceTicks()
 	if m.configuration.isAdmitted() && silence < electionTimeoutTicks {
 		m.election.failedCount = 0
@@ -106,6 +112,16 @@ func (m *member) handleLeaderDisconnect(nodeID uint32) {
 	if m.leading == nil && m.getStatus().leader.ID == nodeID {
 		m.leaderContactTick.Store(m.host.tick.Load() - electionTimeoutTicks - m.host.latencySlackTicks.Load())
 		m.forgetLeader()
+		// At the next tick, the second voter would campaign too.
+		if m.canCampaign() && m.getCampaignRank() == 0 {
+			m.campaign()
+		}
+	}
+}
+
+func (m *member) followStepDown() {
+	if m.election.stepDownTerm == m.term && m.leaderID != raft.None {
+		m.handleLeaderDisconnect(m.getStatus().leader.ID)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"ordex.invalid/ordex.git/internal/base/invariant"
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/replication/logstore"
 )
@@ -162,7 +163,10 @@ func (h *Host) fetchFiles(ctx context.Context, commands [][]byte, addresses []st
 func (m *member) retainLoggedFiles(entries []*raftpb.Entry) {
 	for _, entry := range entries {
 		if m.namesFiles(entry) {
-			files, _ := m.host.fileStore.Acquire(m.groupID, entry.GetData())
+			files, isComplete := m.host.fileStore.Acquire(m.groupID, entry.GetData())
+			if invariant.Enabled {
+				invariant.Check(isComplete, "I22", "group %d appends entry %v without its files", m.groupID, getEntryPosition(entry))
+			}
 			m.files.logged = append(m.files.logged, fileEntry{getEntryPosition(entry), files})
 		}
 	}

@@ -55,10 +55,22 @@ type Config struct {
 	// GetMemoryPercent, unless nil, returns how much of their memory the state machines will use after
 	// commands of pendingBytes. It must not block.
 	GetMemoryPercent func(pendingBytes int64) uint32
+	// IsCongested, unless nil, asks the leaders to log large commands more slowly.
+	IsCongested func() bool
+	// BufferBytes bounds the large appends that the Host has received, and those that wait on each link. 0 selects maxInboxBytes.
+	BufferBytes int
 	// Files is nil if no command or snapshot names a file.
 	Files FileStore
+	// PaceSnapshot, unless nil, delays each chunk of a snapshot that the Host sends, in place of the default rate.
+	PaceSnapshot func(ctx context.Context, byteCount int) error
 	// GetRoundInterval, unless nil, returns the least time between two rounds that this Host starts. It must not block.
 	GetRoundInterval func() time.Duration
+	// PrepareTransfer, unless nil, precedes each transfer of a leadership, which begins when it calls proceed. It must not block.
+	PrepareTransfer func(replica *Replica, proceed func())
+	// InspectMetaLog may be nil. OpenMetaHost passes it the commands of the log, committed or not, before the member contacts any other.
+	InspectMetaLog func(commands [][]byte)
+	// RuntimeDirectory, unless empty, is where a member of meta records its Raft identity. No rollback of Directory may affect it.
+	RuntimeDirectory string
 }
 
 // environment is what a Host depends on. A simulation replaces it.
@@ -67,6 +79,8 @@ type environment struct {
 	fileSystem   vfs.FS
 	segmentBytes uint32
 	tickInterval time.Duration
+	// identityFile may be nil.
+	identityFile identityFile
 }
 
 func newEnvironment(config Config, defaultSegmentBytes uint32, tickInterval time.Duration) environment {
@@ -80,6 +94,7 @@ type Host struct {
 	network          network
 	fileStore        FileStore
 	getRoundInterval func() time.Duration
+	prepareTransfer  func(replica *Replica, proceed func())
 	tickInterval     time.Duration
 	openStateMachine func(groupID uint32) (StateMachine, error)
 
@@ -109,6 +124,10 @@ type Host struct {
 	wasExhausted     atomic.Bool
 	headroomBytes    atomic.Uint64
 	getMemoryPercent func(pendingBytes int64) uint32
+	isCongested      func() bool
+	bufferBytes      int
+	// applyingBytes counts the wide entries that are being applied in the background.
+	applyingBytes atomic.Int64
 	// proposedBytes counts the proposals of all groups that have no outcome yet.
 	proposedBytes    atomic.Int64
 	diskWarnings     rate.Sometimes
@@ -119,6 +138,7 @@ type Host struct {
 	isDraining        atomic.Bool
 	reportNeeded      chan struct{}
 	snapshotLimiter   *rate.Limiter
+	paceSnapshot      func(ctx context.Context, byteCount int) error
 	fetchSemaphore    *semaphore.Weighted
 	inbox             inbox
 
@@ -151,16 +171,20 @@ func newHost(config Config, env environment, openStateMachine func(uint32) (Stat
 		return nil, err
 	}
 	h := &Host{
-		self: config.Self, fileStore: config.Files, getRoundInterval: config.GetRoundInterval, network: env.network, tickInterval: env.tickInterval, openStateMachine: openStateMachine,
+		self: config.Self, fileStore: config.Files, getRoundInterval: config.GetRoundInterval, prepareTransfer: config.PrepareTransfer,
+		network: env.network, tickInterval: env.tickInterval, openStateMachine: openStateMachine,
 		fetchSemaphore:   semaphore.NewWeighted(maxConcurrentFetches),
-		snapshotLimiter:  rate.NewLimiter(rate.Limit(cmp.Or(config.Settings.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)), snapshotChunkBytes),
+		snapshotLimiter:  rate.NewLimiter(config.getCopyRate(), snapshotChunkBytes),
+		paceSnapshot:     config.PaceSnapshot,
 		getDiskUsage:     config.GetDiskUsage,
 		getMemoryPercent: config.GetMemoryPercent,
+		isCongested:      config.IsCongested,
 		diskWarnings:     rate.Sometimes{Interval: time.Minute},
 		snapshotWarnings: rate.Sometimes{First: 10, Interval: time.Minute},
 		latency:          latencyTracker{startTime: time.Now()},
 		reportNeeded:     make(chan struct{}, 1),
 		inbox:            inbox{wakeUp: make(chan struct{}, 1)},
+		bufferBytes:      cmp.Or(config.BufferBytes, maxInboxBytes),
 		loop:             loop{turn: make(chan struct{}, 1), logs: logs, deferral: syncDeferral{penalties: map[uint32]uint64{}}},
 	}
 	h.ctx, h.cancel = context.WithCancelCause(context.Background())
@@ -238,7 +262,7 @@ func (h *Host) Drain(ctx context.Context) {
 		hasSuccessor := false
 		err := h.runInLoop(ctx, func() error {
 			for _, replica := range h.getReplicas() {
-				hasSuccessor = replica.member.resignToAnyVoter() || hasSuccessor
+				hasSuccessor = replica.member.resignToAnyVoter() || replica.member.awaitsSuccessor() || hasSuccessor
 			}
 			return nil
 		})

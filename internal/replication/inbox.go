@@ -44,6 +44,9 @@ type inbox struct {
 	queued       work
 	messageBytes int
 	isClosed     bool
+	// While burstCount calls of RunBurst are in progress, the next to end wakes the loop for new proposals.
+	burstCount  int
+	isWakeUpDue bool
 }
 
 func signal(channel chan struct{}) {
@@ -54,6 +57,12 @@ func signal(channel chan struct{}) {
 }
 
 func (b *inbox) wakeLoop() { signal(b.wakeUp) }
+
+func (b *inbox) getMessageBytes() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.messageBytes
+}
 
 // addMessage does not wake the loop, so that a burst needs one wake-up.
 func (b *inbox) addMessage(message inboundMessage, encodedBytes int) {
@@ -72,11 +81,29 @@ func (b *inbox) addProposal(p proposal) bool {
 	if isOpen {
 		b.queued.proposals = append(b.queued.proposals, p)
 	}
+	isInBurst := b.burstCount > 0
+	b.isWakeUpDue = b.isWakeUpDue || isInBurst && !p.isLazy
 	b.mutex.Unlock()
-	if !p.isLazy {
+	if !isInBurst && !p.isLazy {
 		b.wakeLoop()
 	}
 	return isOpen
+}
+
+// RunBurst calls propose, which must not block, and lets the proposals that it makes share a round.
+func (h *Host) RunBurst(propose func()) {
+	b := &h.inbox
+	b.mutex.Lock()
+	b.burstCount++
+	b.mutex.Unlock()
+	propose()
+	b.mutex.Lock()
+	isWakeUpDue := b.isWakeUpDue
+	b.burstCount, b.isWakeUpDue = b.burstCount-1, false
+	b.mutex.Unlock()
+	if isWakeUpDue {
+		b.wakeLoop()
+	}
 }
 
 // addTask queues a task whose caller bounds the number of its tasks.

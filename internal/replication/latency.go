@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -16,8 +17,9 @@ import (
 )
 
 // A node that is slow to reach, or that is short of CPU, slows all writes of the groups that it leads. Each node
-// pings the nodes that it shares a group with: one per round in turn, or all while one looks slow.
-// Its latency is its best round trip, which is high only if the cause is on its own side.
+// pings the nodes that it shares a group with: one per round in turn, or all in meta and while one looks slower than the others.
+// Its latency is its best round trip, which is high only if the cause is on its own side. A node that
+// stalls far more often than the others is told the duration of its stalls as its round trip.
 const (
 	// The interval is random, so that the pings do not keep one phase of a periodic stall.
 	minPingInterval         = 150 * time.Millisecond
@@ -26,6 +28,9 @@ const (
 	relaySuggestionInterval = 2 * time.Second
 	// roundTripSampleCount is the number of samples whose median is a round trip time.
 	roundTripSampleCount = 7
+
+	// minStallDuration is the excess over the fastest recent round trip from which a ping has met a stall.
+	minStallDuration = 20 * time.Millisecond
 
 	minSlowLatency    = 30 * time.Millisecond
 	slowLatencyFactor = 4
@@ -53,6 +58,15 @@ type nodeLatency struct {
 	// fasterCount counts the consecutive updates at which the node was much faster than this one.
 	fasterCount int
 	slowAt      time.Time
+	stalls      stallHistory
+}
+
+func (n *nodeLatency) addSample(roundTrip time.Duration) {
+	if n.sampleCount >= roundTripSampleCount && roundTrip > slices.Min(n.samples[:])+minStallDuration {
+		n.stalls.record(roundTrip)
+	}
+	n.samples[n.sampleCount%roundTripSampleCount] = roundTrip
+	n.sampleCount++
 }
 
 func (n *nodeLatency) getRoundTrip() time.Duration {
@@ -69,8 +83,8 @@ func (n *nodeLatency) isCurrent() bool {
 	return n.sampleCount >= roundTripSampleCount && !n.isSilentFor(pingTimeout)
 }
 
-func (n *nodeLatency) looksSlow() bool {
-	return n.isCurrent() && max(slices.Max(n.samples[:]), n.reportedRoundTrip, n.reportedLatency) > minSlowLatency
+func (n *nodeLatency) getLastSample() time.Duration {
+	return n.samples[(n.sampleCount+roundTripSampleCount-1)%roundTripSampleCount]
 }
 
 type latencyTracker struct {
@@ -78,9 +92,11 @@ type latencyTracker struct {
 	mutex     sync.Mutex
 	nodes     map[uint32]*nodeLatency
 	own       time.Duration
+	// ownStalls has the rounds of pings that began late.
+	ownStalls stallHistory
 }
 
-// GetLatency returns the round trip time to the nearest node that shares a group with this one, or 0.
+// GetLatency returns the round trip time to the nearest node that shares a group with this one, or 0. If the node keeps stalling, that includes a stall.
 func (h *Host) GetLatency() time.Duration {
 	h.latency.mutex.Lock()
 	defer h.latency.mutex.Unlock()
@@ -89,7 +105,7 @@ func (h *Host) GetLatency() time.Duration {
 
 func (h *Host) runPinger() {
 	relaySuggestions := rate.Sometimes{Interval: relaySuggestionInterval}
-	for wait.Sleep(h.ctx, minPingInterval+rand.N(maxPingInterval-minPingInterval)) == nil {
+	for h.latency.waitForNextRound(h.ctx) == nil {
 		links := map[uint32]link{}
 		for _, replica := range h.getReplicas() {
 			for _, other := range replica.getStatus().configuration.peers {
@@ -99,10 +115,22 @@ func (h *Host) runPinger() {
 		delete(links, h.self.ID)
 		h.latency.update(links)
 		relaySuggestions.Do(h.suggestRelays)
-		for _, nodeID := range h.latency.choosePings() {
+		for _, nodeID := range h.latency.choosePings(h.GetReplica(metaGroupID) != nil) {
 			sendNow(links[nodeID], methodPing, varint.Append(nil, uint64(h.self.ID), uint64(nodeID), uint64(time.Since(h.latency.startTime))))
 		}
 	}
+}
+
+func (t *latencyTracker) waitForNextRound(ctx context.Context) error {
+	dueTime := time.Now().Add(minPingInterval + rand.N(maxPingInterval-minPingInterval))
+	err := wait.Sleep(ctx, time.Until(dueTime))
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if delay := time.Since(dueTime); delay > minStallDuration {
+		t.ownStalls.record(delay)
+	}
+	t.ownStalls.expire()
+	return err
 }
 
 // update tracks exactly the nodes of links, and derives the verdicts from their samples.
@@ -110,18 +138,12 @@ func (t *latencyTracker) update(links map[uint32]link) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	nodes := make(map[uint32]*nodeLatency, len(links))
-	var roundTrips []time.Duration
 	for nodeID := range links {
-		node := cmp.Or(t.nodes[nodeID], &nodeLatency{})
-		nodes[nodeID] = node
-		if node.isCurrent() {
-			roundTrips = append(roundTrips, max(node.getRoundTrip(), node.reportedRoundTrip))
-		}
+		nodes[nodeID] = cmp.Or(t.nodes[nodeID], &nodeLatency{})
+		nodes[nodeID].stalls.expire()
 	}
-	t.nodes, t.own = nodes, 0
-	if len(roundTrips) > 0 {
-		t.own = slices.Min(roundTrips)
-	}
+	t.nodes = nodes
+	t.own = t.computeOwnLatency()
 	for _, node := range nodes {
 		node.fasterCount++
 		if !node.isCurrent() || !IsMuchSlower(min(t.own, node.reportedRoundTrip), node.reportedLatency) {
@@ -133,11 +155,99 @@ func (t *latencyTracker) update(links map[uint32]link) {
 	}
 }
 
+func (t *latencyTracker) computeOwnLatency() (latency time.Duration) {
+	var roundTrips, reportedStalls []time.Duration
+	for _, node := range t.nodes {
+		if !node.isCurrent() {
+			continue
+		}
+		roundTrips = append(roundTrips, max(node.getRoundTrip(), node.reportedRoundTrip))
+		if IsMuchSlower(node.reportedRoundTrip, node.getRoundTrip()) {
+			reportedStalls = append(reportedStalls, node.reportedRoundTrip)
+		}
+	}
+	if len(roundTrips) > 0 {
+		latency = slices.Min(roundTrips)
+	}
+	// Nodes notice stalls at different times. Two rule out the fault of one link.
+	if slices.Sort(reportedStalls); len(reportedStalls) >= 2 {
+		latency = max(latency, reportedStalls[len(reportedStalls)-2])
+	}
+	return latency
+}
+
+// assessRoundTrip returns the round trip that node is told.
+func (t *latencyTracker) assessRoundTrip(node *nodeLatency) time.Duration {
+	for _, window := range []time.Duration{shortStallWindow, stallWindow} {
+		usualCount, found := measureUsualStalls(t, node, window, stallHistory.getCount)
+		if duration := node.stalls.listWithin(window).getRecurringDuration(usualCount); found && duration > 0 {
+			return max(node.getRoundTrip(), duration)
+		}
+	}
+	usualCount, _ := measureUsualStalls(t, node, stallWindow, stallHistory.getCount)
+	usualDuration, _ := measureUsualStalls(t, node, stallWindow, stallHistory.sumDurations)
+	if len(node.stalls) > 0 && len(node.stalls) <= stallCountFactor*usualCount && node.stalls.sumDurations() <= stallCountFactor*usualDuration {
+		// If all nodes stall about as often and as long, chance decides which medians are high.
+		return slices.Min(node.samples[:])
+	}
+	return node.getRoundTrip()
+}
+
+// measureUsualStalls returns the median of measure over the nodes other than excluded, which are pinged as often. It is at least
+// this node's own value, since its pings miss the stalls that coincide with its own.
+func measureUsualStalls[T cmp.Ordered](t *latencyTracker, excluded *nodeLatency, window time.Duration, measure func(stallHistory) T) (usual T, found bool) {
+	var values []T
+	for _, other := range t.nodes {
+		if other != excluded && other.isCurrent() {
+			values = append(values, measure(other.stalls.listWithin(window)))
+		}
+	}
+	if len(values) == 0 {
+		return usual, false
+	}
+	slices.Sort(values)
+	return max(values[(len(values)-1)/2], measure(t.ownStalls.listWithin(window))), true
+}
+
+// hasSuspect reports whether more samples could show that this node or another is slow. Busy nodes all stall now and
+// then, and pinging all of them for that would double their messages.
+func (t *latencyTracker) hasSuspect() bool {
+	slowSampleCount := 0
+	for _, node := range t.nodes {
+		if !node.isCurrent() {
+			continue
+		}
+		if max(node.getRoundTrip(), node.reportedRoundTrip, node.reportedLatency) > minSlowLatency || t.hasUnusualStalls(node) {
+			return true
+		}
+		if node.getLastSample() > minSlowLatency {
+			slowSampleCount++
+		}
+	}
+	return 2*slowSampleCount > len(t.nodes)
+}
+
+// hasUnusualStalls reports whether node stalls more often than the others. A small excess counts only while a stall is among the samples.
+func (t *latencyTracker) hasUnusualStalls(node *nodeLatency) bool {
+	minExcessCount := minStallCount / 2
+	if slices.Max(node.samples[:]) > slices.Min(node.samples[:])+minStallDuration {
+		minExcessCount = 1
+	}
+	if len(node.stalls) < minExcessCount {
+		return false
+	}
+	getExcessCount := func(window time.Duration) int {
+		usualCount, _ := measureUsualStalls(t, node, window, stallHistory.getCount)
+		return len(node.stalls.listWithin(window)) - stallCountFactor*usualCount
+	}
+	return getExcessCount(stallWindow) >= minExcessCount || getExcessCount(shortStallWindow) >= minStallCount/2
+}
+
 // choosePings returns the nodes of the next round, and records their pings.
-func (t *latencyTracker) choosePings() (chosenIDs []uint32) {
+func (t *latencyTracker) choosePings(isMeta bool) (chosenIDs []uint32) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	pingsAll := slices.ContainsFunc(slices.Collect(maps.Values(t.nodes)), (*nodeLatency).looksSlow)
+	pingsAll := isMeta || t.hasSuspect()
 	comparePingTimes := func(a, b uint32) int { return t.nodes[a].pingedAt.Compare(t.nodes[b].pingedAt) }
 	for rank, nodeID := range slices.SortedFunc(maps.Keys(t.nodes), comparePingTimes) {
 		if node := t.nodes[nodeID]; rank == 0 || pingsAll || !node.isCurrent() || node.isSilentFor(minSlowLatency) {
@@ -155,7 +265,7 @@ func (t *latencyTracker) answerPing(ping []byte) []byte {
 	defer t.mutex.Unlock()
 	reader := varint.NewReader(ping)
 	sender := cmp.Or(t.nodes[reader.ReadUint32()], &nodeLatency{})
-	return varint.Append(slices.Clone(ping), uint64(sender.getRoundTrip()), uint64(t.own))
+	return varint.Append(slices.Clone(ping), uint64(t.assessRoundTrip(sender)), uint64(t.own))
 }
 
 func (t *latencyTracker) recordAnswer(answer []byte) error {
@@ -165,8 +275,7 @@ func (t *latencyTracker) recordAnswer(answer []byte) error {
 	reader.ReadUint32()
 	if node := t.nodes[reader.ReadUint32()]; node != nil {
 		node.unansweredSince = time.Time{}
-		node.samples[node.sampleCount%roundTripSampleCount] = time.Since(t.startTime) - time.Duration(reader.ReadUint64())
-		node.sampleCount++
+		node.addSample(time.Since(t.startTime) - time.Duration(reader.ReadUint64()))
 		node.reportedRoundTrip = time.Duration(reader.ReadUint64())
 		node.reportedLatency = time.Duration(reader.ReadUint64())
 	}

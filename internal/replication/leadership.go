@@ -3,11 +3,12 @@ package replication
 import (
 	"context"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"ordex.invalid/ordex.git/internal/base/version"
 )
 
 // preferredLeaderTicks is how long the preferred leader must be a responsive
@@ -24,11 +25,13 @@ type leadership struct {
 	cancel         context.CancelFunc
 	// isEstablished is set once an entry of term is applied.
 	isEstablished bool
-	// Before tenureEndTime, the leader does not resign for its latency.
-	tenureEndTime time.Time
-	// proposalCount counts the proposals of this tick, and isBusy describes those of the last.
-	proposalCount int
-	isBusy        bool
+	// roundEndIndexes has the last index of each recent round, oldest first.
+	roundEndIndexes [maxRoundsInFlight]uint64
+	tenure          tenure
+	// voterProgress is empty in a store group.
+	voterProgress map[uint64]voterProgress
+	// successorID is the target of a transfer that Raft has not yet seen.
+	successorID uint64
 
 	// joiners holds the latest request of each node that waits for admission.
 	joiners map[uint32]joiner
@@ -54,13 +57,15 @@ func (m *member) newLeadership() *leadership {
 	_, lastIndex := m.log.GetLast()
 	l := &leadership{
 		term: m.term, inheritedIndex: lastIndex, caughtUpIndex: lastIndex, nextCaughtUpIndex: lastIndex,
-		joiners: map[uint32]joiner{}, snapshots: map[uint64]context.CancelFunc{}, tenureEndTime: time.Now().Add(m.getMinTenure()),
+		joiners: map[uint32]joiner{}, snapshots: map[uint64]context.CancelFunc{}, tenure: m.slowLeaderships.newTenure(),
+		voterProgress: map[uint64]voterProgress{},
 	}
 	l.ctx, l.cancel = context.WithCancel(m.host.ctx)
 	for _, follower := range m.configuration.peers {
 		follower.contactTick.Store(m.host.tick.Load())
 		follower.hasLog.Store(false)
 		follower.hasReportedDisk.Store(false)
+		follower.hasSteadyDisk.Store(false)
 	}
 	return l
 }
@@ -89,12 +94,13 @@ func (m *member) endLeadership(ended *leadership) {
 func (m *member) handleLeaderTick() {
 	// Raft's own quorum check would step down up to two of its periods later.
 	if !m.configuration.hasQuorum(raft.None, m.host.isResponsive) {
-		m.startRaft(m.configuration.membership)
+		m.stepDown()
 		return
 	}
 	l := m.leading
 	l.caughtUpIndex, l.nextCaughtUpIndex = l.nextCaughtUpIndex, m.committed.Index
 	l.needsReconciliation, m.sendsEmptyAppends = true, m.sendsEmptyAppends || m.needsProbe()
+	m.releaseCopiedEntries()
 	m.handleRoundTick()
 	l.oversizedBacklogIDs = m.listOversizedBacklogs()
 	m.lacksWritableQuorum.Store(!m.configuration.hasQuorum(raft.None, m.canAppend))
@@ -123,10 +129,22 @@ func (m *member) handleLeaderTick() {
 		m.resign(m.canServe)
 	}
 	m.resignIfDiskIsSlow()
+	m.resignIfDiskStalls()
 	m.resignIfBypassed()
 	m.resignIfMetaIsSilent()
 	m.resign(func(follower *peer) bool { return m.hasMoreSpace(follower) || m.isFasterSuccessor(follower) })
 	m.transferToPreferredLeader()
+}
+
+// stepDown tells the followers. If only their messages are lost, they have had its heartbeats until now, and would
+// otherwise begin their election timeout after the leader's own.
+func (m *member) stepDown() {
+	if m.host.network.getClusterVersion() >= version.Sale {
+		for _, follower := range m.configuration.peers {
+			sendNow(follower.controlLink, methodStepDown, heartbeat{groupID: m.groupID, leaderID: m.replicaID, term: m.term}.appendTo(nil))
+		}
+	}
+	m.startRaft(m.configuration.membership)
 }
 
 func (m *member) getMatchIndex(follower *peer) (matchIndex uint64) {
@@ -165,14 +183,39 @@ func (m *member) canLeadWell(follower *peer) bool {
 }
 
 func (m *member) transferLeadership(successor *peer) {
-	m.node.TransferLeader(successor.replicaID)
-	m.sendsEmptyAppends = true
+	if m.host.prepareTransfer == nil {
+		m.beginTransfer(successor)
+		return
+	}
+	leading := m.leading
+	m.host.prepareTransfer(m.Replica, func() {
+		m.host.inbox.addTask(func() {
+			if m.leading == leading {
+				m.beginTransfer(successor)
+			}
+		})
+	})
+}
+
+func (m *member) beginTransfer(successor *peer) {
+	m.leading.successorID = successor.replicaID
 	m.markDirty()
+}
+
+// stepTransfer follows stepProposals. Raft refuses proposals during a transfer, and gives the successor all earlier ones.
+func (m *member) stepTransfer() {
+	if m.leading != nil && m.leading.successorID != raft.None {
+		m.node.TransferLeader(m.leading.successorID)
+		m.leading.successorID, m.sendsEmptyAppends = raft.None, true
+	}
 }
 
 func (m *member) transferToPreferredLeader() {
 	voters := m.assignment.Load().GetVoters()
 	if m.groupID == metaGroupID || len(voters) == 0 || voters[0].GetId() == m.host.self.ID {
+		return
+	}
+	if m.leading.tenure.delaysPreferredLeader() {
 		return
 	}
 	for _, follower := range m.configuration.peers {
@@ -191,6 +234,13 @@ func (m *member) transferToPreferredLeader() {
 }
 
 func (m *member) resignToAnyVoter() bool { return m.resign(m.canServe) || m.resign(m.canSucceed) }
+
+// awaitsSuccessor reports whether the replica leads a voter that may soon catch up or answer a heartbeat.
+func (m *member) awaitsSuccessor() bool {
+	return m.leading != nil && slices.ContainsFunc(m.configuration.peers, func(follower *peer) bool {
+		return !follower.isLearner && m.host.isReachable(follower)
+	})
+}
 
 // resign transfers the leadership to the first assigned voter that is eligible,
 // and reports whether there is one.

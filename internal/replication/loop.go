@@ -12,19 +12,21 @@ import (
 // loop is the part of a Host that belongs to whichever goroutine holds turn.
 // "On the loop" means while holding it.
 type loop struct {
-	// turn is a lock. The goroutine that receives Raft messages takes it if it is
-	// free, which saves waking the loop's own goroutine.
+	// turn is a lock. The goroutine that receives Raft messages or the end of a sync takes it
+	// if it is free, which saves waking the loop's own goroutine.
 	turn    chan struct{}
 	logs    *logstore.Store
 	current work
 	// dirty lists the members that may have something to write, send or apply.
 	dirty, processing []*member
 	// afterSync runs once the log changes of this iteration are durable.
-	afterSync      []func()
-	unflushedLinks []link
-	encodeBuffer   []byte
-	deferral       syncDeferral
-	spacing        roundSpacing
+	afterSync          []func()
+	unflushedLinks     []Flusher
+	encodeBuffer       []byte
+	deferral           syncDeferral
+	spacing            roundSpacing
+	sync               logSync
+	iterationStartTime time.Time
 
 	// recentAppendBytes counts large appends, and decreases at each tick.
 	recentAppendBytes     uint64
@@ -84,10 +86,16 @@ func (h *Host) runIteration() (hasMoreWork bool) {
 			panic(value)
 		}
 	}()
+	if err := h.finishSync(); err != nil {
+		h.stopOnError(err)
+		return false
+	}
+	h.iterationStartTime = time.Now()
 	h.current = h.inbox.swap(h.current)
 	h.dispatchWork(h.current)
 	h.current.reset()
 	h.stopOnError(h.processDirtyMembers())
+	h.sync.iterationDuration = time.Since(h.iterationStartTime)
 	return len(h.dirty) > 0
 }
 
@@ -115,8 +123,8 @@ func (h *Host) dispatchWork(current work) {
 	}
 }
 
-// processDirtyMembers sends appends and applies committed entries before the
-// fsync, since neither depends on it. Only acknowledgments wait for it.
+// processDirtyMembers sends appends before the sync starts, and applies committed
+// entries while it runs. Only acknowledgments wait for it.
 func (h *Host) processDirtyMembers() error {
 	h.shareRounds()
 	h.processing, h.dirty = h.dirty, h.processing[:0]
@@ -127,19 +135,22 @@ func (h *Host) processDirtyMembers() error {
 	}
 	h.flushLinks()
 	h.delayNextRound()
+	if err := h.startDueSync(); err != nil {
+		return err
+	}
 	for _, m := range h.processing {
 		m.applyCommitted()
-	}
-	if h.isSyncDue() {
-		if err := h.syncLogs(); err != nil {
-			return err
-		}
-		h.releaseAcknowledgments()
 	}
 	for _, m := range h.processing {
 		m.finishReady()
 	}
 	h.flushLinks()
+	if len(h.afterSync) == 0 {
+		return nil
+	}
+	if err := h.syncLogs(); err != nil {
+		return err
+	}
 	for _, callback := range h.afterSync {
 		callback()
 	}
@@ -147,31 +158,27 @@ func (h *Host) processDirtyMembers() error {
 	return nil
 }
 
-func (h *Host) syncLogs() error {
-	unsyncedBytes := h.logs.GetUnsyncedBytes()
-	if unsyncedBytes == 0 {
-		return nil
-	}
-	start := time.Now()
-	err := h.logs.Sync()
-	duration := time.Since(start)
-	h.diskSpeed.recordSync(duration)
-	syncSeconds.Observe(duration.Seconds())
-	loggedBytes.Add(float64(unsyncedBytes))
-	return err
-}
-
 // appendRaftMessage buffers a message. If needsFlush is set, flushLinks sends it.
 func (h *Host) appendRaftMessage(destination link, groupID uint32, message *raftpb.Message, needsFlush bool) error {
-	if needsFlush && !slices.Contains(h.unflushedLinks, destination) {
-		h.unflushedLinks = append(h.unflushedLinks, destination)
+	if needsFlush {
+		h.scheduleFlush(destination)
 	}
-	h.encodeBuffer = encodeRaftMessage(h.encodeBuffer[:0], groupID, message)
-	err := destination.Append(methodRaft, h.encodeBuffer)
+	var lastData []byte
+	h.encodeBuffer, lastData = encodeRaftMessage(h.encodeBuffer[:0], groupID, message)
+	if !h.canBuffer(len(h.encodeBuffer)+len(lastData), destination.GetBufferedBytes) {
+		return ErrOverloaded
+	}
+	err := destination.Append(methodRaft, h.encodeBuffer, lastData)
 	if cap(h.encodeBuffer) > 2*maxAppendBytes {
 		h.encodeBuffer = nil
 	}
 	return err
+}
+
+func (h *Host) scheduleFlush(destination Flusher) {
+	if !slices.Contains(h.unflushedLinks, destination) {
+		h.unflushedLinks = append(h.unflushedLinks, destination)
+	}
 }
 
 func (h *Host) flushLinks() {

@@ -38,35 +38,37 @@ type member struct {
 	replicaID     uint64
 	node          *raft.RawNode
 	configuration *configuration
-	// term and leaderID are those of the last Ready.
-	term, leaderID uint64
+	// term, vote and leaderID are those of the last Ready.
+	term, vote, leaderID uint64
 	// committed is the highest position that Raft has delivered as committed.
 	committed Position
 	relation  stateRelation
 	// replyLinks holds the connection on which each replica was last heard.
 	replyLinks map[uint64]link
 	nextRound  nextRound
-	// ready is valid between beginReady and finishReady, if hasReady is set.
-	ready    raft.Ready
-	hasReady bool
 	// sendsEmptyAppends lets appends without entries pass in the next Ready. Raft
 	// emits one per follower and commit, only to announce the commit index, which
 	// the next append or heartbeat carries anyway.
 	sendsEmptyAppends bool
-	held              heldAcknowledgments
+	// sealed waits for the running sync, and held for a later one.
+	sealed, held heldAcknowledgments
 
 	// backlogBytes counts the committed entries that have not been handed to the applier.
 	backlogBytes int
+	// widestBacklogBytes is the size of the widest of them, if that exceeds maxAppendBytes.
+	widestBacklogBytes int
 
 	isDirty, isStopped, isRestoring, isApplyingInBackground bool
 
 	// metaRecord is nil in a store group. It is replaced, never modified.
 	metaRecord *replicationpb.MetaRecord
 
-	files    fileEntries
-	repair   repairSchedule
-	election election
-	leading  *leadership
+	identity        identityRecorder
+	files           fileEntries
+	repair          repairSchedule
+	election        election
+	slowLeaderships slowLeaderships
+	leading         *leadership
 }
 
 func newReplicaID() uint64 { return 1 + rand.Uint64N(1<<62) }
@@ -88,7 +90,8 @@ func (m *member) restart() {
 	m.replicaID, m.replyLinks = newReplicaID(), map[uint64]link{}
 	m.configuration = &configuration{}
 	m.node = nil
-	m.term = 0
+	m.term, m.vote = 0, raft.None
+	m.identity.previous = nil
 	m.election = election{}
 	m.relation = stateMatches
 	m.applier.mutex.Lock()
@@ -113,27 +116,26 @@ func (m *member) resumeFromApplied(admittedEpoch uint32) {
 // startRaft replaces the Raft node by a follower with the given membership, and
 // the same term and vote. Output that the old node has not delivered is dropped.
 func (m *member) startRaft(membership *replicationpb.Membership) {
-	var vote uint64
 	if m.node != nil {
 		previous := m.node.BasicStatus()
-		m.term, vote = previous.GetTerm(), previous.GetVote()
+		m.term, m.vote = previous.GetTerm(), previous.GetVote()
 	}
 	if floor := max(getLastPosition(m.log).Term, getFirstTerm(membership.GetEpoch())); floor > m.term {
-		m.term, vote = floor, raft.None
+		m.term, m.vote = floor, raft.None
 	}
 	m.configuration = m.host.newConfiguration(membership, m.replicaID, m.configuration)
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: m.replicaID,
 		Storage: &raftStorage{
 			Log: m.log, member: m,
-			hardState: &raftpb.HardState{Term: new(m.term), Vote: new(vote), Commit: new(m.committed.Index)},
+			hardState: &raftpb.HardState{Term: new(m.term), Vote: new(m.vote), Commit: new(m.committed.Index)},
 		},
 		Applied: m.committed.Index,
 		// Only a leader is ticked, and Raft's own heartbeats are not sent.
 		ElectionTick: checkQuorumTicks, HeartbeatTick: checkQuorumTicks - 1,
 		MaxSizePerMsg: maxAppendBytes, MaxCommittedSizePerReady: maxApplyBytes,
-		MaxInflightMsgs: maxInflightAppends, MaxInflightBytes: maxInflightBytes,
-		CheckQuorum: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		MaxInflightMsgs: maxInflightAppends, MaxInflightBytes: m.host.getMaxInflightBytes(),
+		CheckQuorum: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true, AsyncStorageWrites: true,
 		Logger: raftLogger,
 	})
 	if err != nil {
@@ -141,7 +143,7 @@ func (m *member) startRaft(membership *replicationpb.Membership) {
 	}
 	m.node = node
 	m.leaderID = raft.None
-	m.held = heldAcknowledgments{}
+	m.sealed, m.held = heldAcknowledgments{}, heldAcknowledgments{}
 	m.leaderContactTick.Store(m.host.tick.Load())
 	m.publishStatus()
 	m.markDirty()
@@ -149,8 +151,9 @@ func (m *member) startRaft(membership *replicationpb.Membership) {
 
 func (m *member) stop() {
 	m.isStopped = true
+	m.identity.closeFile()
 	m.leaderID = raft.None
-	m.held = heldAcknowledgments{}
+	m.sealed, m.held = heldAcknowledgments{}, heldAcknowledgments{}
 	m.proposals.failAll(ErrStopped)
 	m.nextRound.fail(ErrStopped)
 	m.publishStatus()
@@ -159,6 +162,7 @@ func (m *member) stop() {
 // publishStatus shows the current state to other goroutines, and starts or ends
 // a period of leadership to match.
 func (m *member) publishStatus() {
+	m.saveIdentity()
 	var ended *leadership
 	isLeader := m.leaderID == m.replicaID
 	if m.leading != nil && (!isLeader || m.leading.term != m.term) {
@@ -190,7 +194,7 @@ func (m *member) stepLocal(fields messageFields) {
 }
 
 // acceptsTerm keeps the terms of different epochs apart. A replica that is not
-// admitted only votes, in the epoch for which it was fenced.
+// admitted only votes, in the epoch that it promised.
 func (m *member) acceptsTerm(term uint64, isVoteRequest bool) bool {
 	if m.configuration.isAdmitted() {
 		return getEpoch(term) == m.configuration.getEpoch()
@@ -247,7 +251,7 @@ func (m *member) receiveMessage(source link, message *raftpb.Message) {
 		}
 		m.replyLinks[from] = source
 	}
-	_ = m.node.Step(message) // It fails only for a sender that has been removed.
+	m.stepMessage(message)
 	m.markDirty()
 }
 
@@ -264,54 +268,65 @@ func (m *member) handleHeartbeat(source link, beat heartbeat) {
 	m.receiveMessage(source, newMessage(fields))
 }
 
-// beginReady takes Raft's output, and does the part that precedes the fsync.
+// beginReady takes Raft's output, and does the part that precedes the application of entries.
 func (m *member) beginReady() {
 	acceptedCount := m.stepProposals()
-	m.hasReady = m.node.HasReady()
-	if !m.hasReady {
+	m.stepTransfer()
+	if !m.node.HasReady() {
 		m.retainLoggedFiles(nil)
 		return
 	}
-	m.ready = m.node.Ready()
-	m.retainLoggedFiles(m.ready.Entries)
-	if m.ready.HardState != nil {
-		m.term = m.ready.GetTerm()
+	ready := m.node.Ready()
+	m.retainLoggedFiles(ready.Entries)
+	if ready.HardState != nil {
+		m.term, m.vote = ready.GetTerm(), ready.GetVote()
 	}
-	if m.ready.SoftState != nil {
-		m.leaderID = m.ready.Lead
+	if ready.SoftState != nil {
+		m.leaderID = ready.Lead
 	}
-	if entries := m.ready.Entries; len(entries) > 0 {
+	if entries := ready.Entries; len(entries) > 0 {
 		if acceptedCount > 0 {
 			m.proposals.add(m.nextRound.proposals, entries[len(entries)-acceptedCount:])
 			m.nextRound.reset()
+			if m.leading != nil {
+				m.leading.recordRound(entries[len(entries)-1].GetIndex())
+			}
 		}
 		m.log.Append(entries)
-		// Advance counts the leader's own log as durable.
-		m.host.deferral.isSyncRequired = m.host.deferral.isSyncRequired || m.leaderID == m.replicaID
 	}
-	for _, entry := range m.ready.CommittedEntries {
+	for _, entry := range ready.CommittedEntries {
 		m.applyConfigurationChange(entry)
 		m.committed = getEntryPosition(entry)
 		m.backlogBytes += len(entry.GetData())
+		if len(entry.GetData()) > maxAppendBytes {
+			m.widestBacklogBytes = max(m.widestBacklogBytes, len(entry.GetData()))
+		}
 	}
 	m.publishStatus()
-	for _, message := range m.ready.Messages {
-		if message.GetType() == raftpb.MsgAppResp {
-			m.holdAcknowledgment(message)
-		} else {
-			m.sendMessage(message)
-		}
+	for _, message := range ready.Messages {
+		m.routeMessage(message)
 	}
 	m.sendsEmptyAppends = false
 }
 
-// finishReady does the part that follows the fsync, if there is one.
-func (m *member) finishReady() {
-	if m.hasReady {
-		m.node.Advance(m.ready)
-		m.ready, m.hasReady = raft.Ready{}, false
+// routeMessage follows the append of a Ready's entries. Raft may read them from the log at once, but they count toward a
+// quorum only through an acknowledgment, which a leader sends to itself too.
+func (m *member) routeMessage(message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgStorageAppend, raftpb.MsgStorageApply:
+		for _, response := range message.GetResponses() {
+			m.routeMessage(response)
+		}
+	case raftpb.MsgAppResp:
+		m.holdAcknowledgment(message)
+	default:
+		m.sendMessage(message)
 	}
-	if m.host.logs.GetUnsyncedBytes() == 0 {
+}
+
+// finishReady does the part that follows the application of entries.
+func (m *member) finishReady() {
+	if m.host.logs.GetBufferedBytes() == 0 {
 		m.evictAppliedEntries()
 	}
 	if m.leading != nil && !m.leading.isEstablished && min(m.committed.Term, m.GetAppliedPosition().Term) == m.term {
@@ -335,6 +350,13 @@ func (m *member) evictAppliedEntries() {
 }
 
 func (m *member) sendMessage(message *raftpb.Message) {
+	if message.GetTo() == m.replicaID {
+		m.stepMessage(message)
+		if m.node.HasReady() {
+			m.markDirty()
+		}
+		return
+	}
 	var destination link
 	recipient, needsFlush := m.configuration.getPeer(message.GetTo()), true
 	switch message.GetType() {
@@ -346,7 +368,9 @@ func (m *member) sendMessage(message *raftpb.Message) {
 	default:
 		isEmptyAppend := message.GetType() == raftpb.MsgApp && len(message.GetEntries()) == 0
 		isWithheld := recipient != nil && message.GetType() == raftpb.MsgApp && m.withholdsEntries(recipient)
-		if recipient != nil && !isWithheld && (!isEmptyAppend || m.sendsEmptyAppends) {
+		if recipient != nil && !isWithheld && m.replaysLongLog(message) {
+			m.startSnapshot(recipient)
+		} else if recipient != nil && !isWithheld && (!isEmptyAppend || m.sendsEmptyAppends) {
 			destination = recipient.raftLink
 		}
 		if destination != nil && m.canDefer(recipient, message) {

@@ -17,3 +17,18 @@ func (h *Host) getOwnMemoryPercent() uint32 {
 	}
 	return h.getMemoryPercent(h.proposedBytes.Load())
 }
+
+// canBuffer reports whether a message of sizeBytes may join the bytes that are buffered. A large one must fit, or find
+// little before it. Otherwise it is dropped, and the leader sends it again.
+func (h *Host) canBuffer(sizeBytes int, getBufferedBytes func() int) bool {
+	return sizeBytes <= maxInlineApplyBytes || getBufferedBytes() <= max(h.bufferBytes-sizeBytes, h.bufferBytes/4)
+}
+
+// canReceive counts only what the Host frees without further messages.
+func (h *Host) canReceive(sizeBytes int) bool {
+	return h.canBuffer(sizeBytes, func() int { return h.inbox.getMessageBytes() + int(h.applyingBytes.Load()) })
+}
+
+func (h *Host) getMaxInflightBytes() uint64 {
+	return uint64(min(max(h.bufferBytes/4, maxAppendBytes), maxInflightBytes))
+}

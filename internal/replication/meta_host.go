@@ -38,6 +38,11 @@ func openMetaHost(config Config, env environment, memberAddresses []string, stat
 	if err == nil {
 		err = replica.member.loadMetaRecord(stateMachine)
 	}
+	if err == nil && config.InspectMetaLog != nil {
+		var commands [][]byte
+		commands, err = replica.member.readCommands()
+		config.InspectMetaLog(commands)
+	}
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("open %s: %w", config.Directory, err), h.Close())
 	}
@@ -46,9 +51,25 @@ func openMetaHost(config Config, env environment, memberAddresses []string, stat
 		assignment.Voters = append(assignment.Voters, &replicationpb.Node{Id: uint32(i + 1), Address: address})
 	}
 	replica.assignment.Store(assignment)
+	if env.identityFile != nil {
+		replica.member.loadIdentity(env.identityFile)
+	} else if config.RuntimeDirectory != "" {
+		replica.member.openIdentity(config)
+	}
 	h.start()
 	h.goroutines.Go(func() { h.superviseMetaGroup(replica) })
+	h.goroutines.Go(func() { h.superviseTimelines(replica) })
 	return h, replica, nil
+}
+
+// openIdentity leaves the member without a recorded identity if it fails, which only makes a recovery need more members.
+func (m *member) openIdentity(config Config) {
+	file, err := openIdentityFile(config.RuntimeDirectory, config.Directory, config.Self.Address)
+	if err != nil {
+		m.logger.Warn("cannot use --runtime-dir, so after a restart this member cannot prove that its disk is current", "error", err)
+		return
+	}
+	m.loadIdentity(file)
 }
 
 // loadMetaRecord runs before the member talks to any other, so that a directory of another cluster

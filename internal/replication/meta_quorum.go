@@ -9,16 +9,17 @@ import (
 
 // metaResponses holds the answers of meta's members to one call. Package protocolmodel checks its rules.
 type metaResponses struct {
-	responses   []Response
-	memberCount int
+	responses []Response
+	// members is in order of ID.
+	members []Node
 }
 
 // getVoters returns nodeIDs, or all members for a log that records no change.
 func (r metaResponses) getVoters(nodeIDs []uint32) []uint32 {
-	if len(nodeIDs) >= min(minMetaVoterCount, r.memberCount) {
+	if len(nodeIDs) >= min(minMetaVoterCount, len(r.members)) {
 		return nodeIDs
 	}
-	allIDs := make([]uint32, r.memberCount)
+	allIDs := make([]uint32, len(r.members))
 	for i := range allIDs {
 		allIDs[i] = uint32(i + 1)
 	}
@@ -27,6 +28,16 @@ func (r metaResponses) getVoters(nodeIDs []uint32) []uint32 {
 
 func (r metaResponses) selectNodes(nodeIDs []uint32) []Response {
 	return slices.DeleteFunc(slices.Clone(r.responses), func(response Response) bool { return !slices.Contains(nodeIDs, response.Node.ID) })
+}
+
+// listAddressesExcept returns the addresses of those of nodeIDs that are not among excluded.
+func (r metaResponses) listAddressesExcept(nodeIDs []uint32, excluded []Response) (addresses []string) {
+	for _, node := range r.members {
+		if slices.Contains(nodeIDs, node.ID) && !slices.ContainsFunc(excluded, func(response Response) bool { return response.Node.ID == node.ID }) {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	return addresses
 }
 
 func (r metaResponses) findNewestChange() (newest *replicationpb.VoterChange) {
@@ -46,9 +57,12 @@ func (r metaResponses) canElect(epoch uint32) bool {
 
 // checkQuorum returns nil if the source that the responders offer must hold every committed entry.
 func (r metaResponses) checkQuorum() error {
+	if err := r.checkTimeline(); err != nil {
+		return err
+	}
 	if !slices.ContainsFunc(r.responses, func(response Response) bool { return response.State.GetLast().GetIndex() > 0 }) {
-		if len(r.responses) < r.memberCount {
-			return fmt.Errorf("a new cluster needs all %d members, but %d answer", r.memberCount, len(r.responses))
+		if len(r.responses) < len(r.members) {
+			return fmt.Errorf("a new cluster needs all members, but %v do not answer", r.listAddressesExcept(r.getVoters(nil), r.responses))
 		}
 		return nil
 	}
@@ -66,14 +80,16 @@ func (r metaResponses) checkQuorum() error {
 // the responders include two of those, of which one may have been rolled back.
 func (r metaResponses) checkVoters(voterIDs []uint32) error {
 	responses, majority := r.selectNodes(voterIDs), len(voterIDs)/2+1
-	if requiredCount := min(majority+1, len(voterIDs)); len(responses) < requiredCount {
-		return fmt.Errorf("recovery needs %d of members %v, but %d answer", requiredCount, voterIDs, len(responses))
-	}
-	nonEmpty := slices.DeleteFunc(responses, func(response Response) bool {
-		return response.State.GetLast().GetIndex() == 0 && response.State.GetPromisedEpoch() == 0
+	nonEmpty := slices.DeleteFunc(slices.Clone(responses), func(response Response) bool {
+		// The first epoch of a timeline is promised without a quorum (endOldTimelines), so that promise proves nothing.
+		return response.State.GetLast().GetIndex() == 0 && response.State.GetPromisedEpoch()%replicationpb.EpochsPerTimeline == 0
 	})
-	if len(nonEmpty) <= len(voterIDs)-majority {
-		return fmt.Errorf("only %d of members %v have their data, so acknowledged commits may be missing", len(nonEmpty), voterIDs)
+	missingCount, missingDataCount := min(majority+1, len(voterIDs))-len(responses), len(voterIDs)-majority+1-len(nonEmpty)
+	if missingCount > 0 && missingCount >= missingDataCount {
+		return fmt.Errorf("it needs %d more of the members %v", missingCount, r.listAddressesExcept(voterIDs, responses))
+	}
+	if missingDataCount > 0 {
+		return fmt.Errorf("it needs the data of %d more of the members %v", missingDataCount, r.listAddressesExcept(voterIDs, nonEmpty))
 	}
 	return nil
 }

@@ -20,6 +20,8 @@ const (
 	recoveryStagger = 50 * time.Millisecond
 	// electionDeadline is how long voters that could elect a leader are given to do so.
 	electionDeadline = 5 * time.Second
+	// resumptionDelay lets the members of a full restart start a new epoch, before any resumes its identity in the old one.
+	resumptionDelay = time.Second
 	// formingDelay leaves time for another member's attempt to finish.
 	formingDelay            = time.Second
 	recoveryWarningInterval = 5 * time.Second
@@ -37,7 +39,7 @@ type metaRecovery struct {
 	observedEpoch uint32
 	observedTime  time.Time
 	// epochTimeout is how long after observedTime no attempt starts. An attempt takes several round trips, so on slow
-	// links the members would otherwise keep fencing each other's epochs.
+	// links the members would otherwise keep superseding each other's epochs.
 	epochTimeout time.Duration
 	// nextEpochTimeout is 0 until the first inspection of a period without a leader.
 	nextEpochTimeout time.Duration
@@ -83,9 +85,14 @@ func (r *metaRecovery) attempt(leaderlessFor time.Duration) error {
 		return err
 	}
 	responses = keepOnePerNode(responses)
+	r.coordinator.endOldTimelines(ctx, responses)
 	survey := SurveyGroup(responses, 0)
 	r.observeEpoch(survey.Epoch)
-	canElect := metaResponses{responses, r.memberCount}.canElect(survey.Epoch)
+	inspected := metaResponses{responses, nodes[:r.memberCount]}
+	canElect := inspected.canElect(survey.Epoch)
+	if !survey.HasLeader && leaderlessFor > resumptionDelay && inspected.checkQuorum() != nil {
+		r.replica.host.inbox.offerTask(r.replica.member.resumeIdentity)
+	}
 	switch {
 	case survey.HasLeader, canElect && min(leaderlessFor, time.Since(r.observedTime)) < electionDeadline:
 		return nil
@@ -104,36 +111,36 @@ func (r *metaRecovery) observeEpoch(epoch uint32) {
 	r.nextEpochTimeout = max(r.nextEpochTimeout, minEpochTimeout)
 }
 
-// formEpoch fences the members that gave responses, and starts epoch with the voters of its source.
+// formEpoch requests promises from the members that gave responses, and starts epoch with the voters of its source.
 func (r *metaRecovery) formEpoch(ctx context.Context, epoch uint32, members []Node, responses []Response) error {
-	inspected := metaResponses{responses, r.memberCount}
+	inspected := metaResponses{responses, members}
 	if err := inspected.checkQuorum(); err != nil {
 		return err
 	}
-	fenced := metaResponses{r.coordinator.Fence(ctx, metaGroupID, epoch, Position{}, ListResponders(responses)), r.memberCount}
-	// Fencing gives every member a promise, so only the earlier responses show which directories were empty.
-	fencedNodes := ListResponders(fenced.responses)
-	inspected.responses = slices.DeleteFunc(responses, func(before Response) bool { return !slices.Contains(fencedNodes, before.Node) })
-	clusterID, err := chooseClusterID(fenced.responses)
-	if err := cmp.Or(err, inspected.checkQuorum(), fenced.checkQuorum()); err != nil {
+	promised := metaResponses{r.coordinator.RequestPromises(ctx, metaGroupID, epoch, Position{}, ListResponders(responses)), members}
+	// Every member now has a promise, so only the earlier responses show which directories were empty.
+	promisedNodes := ListResponders(promised.responses)
+	inspected.responses = slices.DeleteFunc(responses, func(before Response) bool { return !slices.Contains(promisedNodes, before.Node) })
+	clusterID, err := chooseClusterID(promised.responses)
+	if err := cmp.Or(err, inspected.checkQuorum(), promised.checkQuorum()); err != nil {
 		return err
 	}
-	source, found := fenced.chooseSource()
+	source, found := promised.chooseSource()
 	if !found {
-		return errors.New("no fenced member is a voter")
+		return errors.New("no member that promised the epoch is a voter")
 	}
 	membership := &replicationpb.Membership{Epoch: epoch, ClusterId: clusterID}
-	voterIDs := fenced.getVoters(source.State.GetLastChange().GetNodeIds())
+	voterIDs := promised.getVoters(source.State.GetLastChange().GetNodeIds())
 	if !slices.Contains(voterIDs, source.Node.ID) {
 		// Only a voter can lead, so the first entry of the epoch is a change that adds the source again.
 		membership.PreviousVoterNodeIds = voterIDs
 	}
-	for _, node := range fencedNodes {
+	for _, node := range promisedNodes {
 		members[node.ID-1] = node
 	}
 	voters := slices.DeleteFunc(members, func(node Node) bool { return node != source.Node && !slices.Contains(voterIDs, node.ID) })
-	r.replica.logger.Info("forming meta's group", "epoch", epoch, "member_count", len(fencedNodes), "voter_count", len(voters))
-	return r.coordinator.formFrom(ctx, metaGroupID, source, membership, voters, fenced.responses)
+	r.replica.logger.Info("forming meta's group", "epoch", epoch, "member_count", len(promisedNodes), "voter_count", len(voters))
+	return r.coordinator.formFrom(ctx, source, &replicationpb.ControlRequest{GroupId: metaGroupID, Membership: membership}, voters, promised.responses)
 }
 
 // chooseClusterID returns the responders' cluster ID, or a new one if none has any. Only a member with an

@@ -33,7 +33,7 @@ func TestMetaQuorumAlwaysIncludesTheLastCommit(t *testing.T) {
 							responses = append(responses, Response{Node: Node{ID: uint32(member + 1)}, State: state})
 						}
 					}
-					err := metaResponses{responses, memberCount}.checkQuorum()
+					err := metaResponses{responses, make([]Node, memberCount)}.checkQuorum()
 					source, _ := ChooseSource(responses)
 					if err == nil && decodePosition(source.State.GetLast()) != last {
 						t.Fatalf("the commit is lost with holders %b, responders %b and damaged disk %d", holders, responders, damaged)

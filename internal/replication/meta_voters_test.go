@@ -76,8 +76,7 @@ func TestRecoveryOfThreeMetaVotersNeedsAllThree(t *testing.T) {
 		c.crash(c.metas...)
 		c.metas[2].disk = backup
 		c.start(c.metas[:4]...)
-		time.Sleep(20 * time.Second)
-		require.Nil(t, findLeader(c.metas, 0))
+		c.requireMetaNeeds(c.metas[4])
 		c.start(c.metas...)
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/version"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	methodPingAnswer
 	methodControl
 	methodSnapshot
+	// methodStepDown has the payload of methodHeartbeats.
+	methodStepDown
 )
 
 // snapshotIdleTimeout frees a replica whose snapshot sender has stalled.
@@ -29,6 +32,7 @@ const snapshotIdleTimeout = 10 * time.Second
 type link interface {
 	Append(method transport.Method, parts ...[]byte) error
 	Flush()
+	GetBufferedBytes() int
 }
 
 // network connects Hosts and Coordinators.
@@ -37,6 +41,7 @@ type network interface {
 	serve(host *Host)
 	// setClusterID makes the process refuse nodes of other clusters.
 	setClusterID(clusterID transport.ClusterID)
+	getClusterVersion() version.Cluster
 	suggestRelay(address, relayAddress string)
 	getLink(address string, class transport.Class) link
 	callControl(ctx context.Context, address string, request *replicationpb.ControlRequest) (*replicationpb.ReplicaState, error)
@@ -47,7 +52,7 @@ type network interface {
 type transportNetwork struct{ node *transport.Node }
 
 func (n transportNetwork) serve(host *Host) {
-	for method := methodRaft; method <= methodPingAnswer; method++ {
+	for _, method := range []transport.Method{methodRaft, methodHeartbeats, methodHeartbeatAcks, methodJoin, methodAdmission, methodPing, methodPingAnswer, methodStepDown} {
 		n.node.HandleMessages(method, func(conn *transport.Conn) transport.MessageHandler {
 			return &receiver{host: host, method: method, source: conn}
 		})
@@ -60,6 +65,8 @@ func (n transportNetwork) serve(host *Host) {
 }
 
 func (n transportNetwork) setClusterID(clusterID transport.ClusterID) { n.node.SetClusterID(clusterID) }
+
+func (n transportNetwork) getClusterVersion() version.Cluster { return n.node.GetClusterVersion() }
 
 func (n transportNetwork) suggestRelay(address, relayAddress string) {
 	n.node.SuggestRelay(address, relayAddress)

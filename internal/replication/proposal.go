@@ -143,8 +143,13 @@ func (r *Replica) submit(p proposal) {
 
 // Propose is the blocking form of ProposeAsync.
 func (r *Replica) Propose(ctx context.Context, data []byte) (Position, []byte, error) {
+	return WaitForOutcome(ctx, func(done func(Position, []byte, error)) { r.ProposeAsync(data, done) })
+}
+
+// WaitForOutcome calls propose, and returns what that passes to done.
+func WaitForOutcome(ctx context.Context, propose func(done func(Position, []byte, error))) (Position, []byte, error) {
 	outcomes := make(chan outcome, 1)
-	r.ProposeAsync(data, func(position Position, result []byte, err error) { outcomes <- outcome{position, result, err} })
+	propose(func(position Position, result []byte, err error) { outcomes <- outcome{position, result, err} })
 	return waitForOutcome(ctx, outcomes)
 }
 

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/base/wait"
@@ -12,18 +11,46 @@ const purgePollInterval = 20 * time.Millisecond
 
 // PurgeLog returns once the log's files hold no entry that was applied before the call.
 func (h *Host) PurgeLog(ctx context.Context) error {
-	err := h.runInLoop(ctx, func() error {
+	appliedIndexes := map[*Replica]uint64{}
+	for _, replica := range h.getReplicas() {
+		appliedIndexes[replica] = replica.GetAppliedPosition().Index
+	}
+	// A reader can apply entries above Raft's commit index, and a truncation copies those to the newest segment.
+	err := h.pollInLoop(ctx, func() bool {
+		for _, replica := range h.getReplicas() {
+			if replica.member.committed.Index < min(appliedIndexes[replica], replica.GetAppliedPosition().Index) {
+				return false
+			}
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	err = h.runInLoop(ctx, func() error {
 		err := h.logs.ExpireSegments()
 		h.stopOnError(err)
 		return err
 	})
-	for hasExpired := true; hasExpired && err == nil; {
-		results := make(chan bool, 1)
-		err = errors.Join(wait.Sleep(ctx, purgePollInterval), h.runInLoop(ctx, func() error {
-			results <- h.logs.HasExpiredSegment()
-			return nil
-		}))
-		hasExpired = err == nil && <-results
+	if err != nil {
+		return err
 	}
-	return err
+	return h.pollInLoop(ctx, func() bool { return !h.logs.HasExpiredSegment() })
+}
+
+// pollInLoop evaluates condition on the Raft loop until it holds.
+func (h *Host) pollInLoop(ctx context.Context, condition func() bool) error {
+	for {
+		results := make(chan bool, 1)
+		err := h.runInLoop(ctx, func() error {
+			results <- condition()
+			return nil
+		})
+		if err != nil || <-results {
+			return err
+		}
+		if err := wait.Sleep(ctx, purgePollInterval); err != nil {
+			return err
+		}
+	}
 }

@@ -23,6 +23,9 @@ type receiver struct {
 func (r *receiver) HandleMessage(payload []byte) error {
 	switch r.method {
 	case methodRaft:
+		if !r.host.canReceive(len(payload)) {
+			return nil
+		}
 		groupID, message, err := decodeRaftMessage(payload)
 		if replica := r.host.GetReplica(groupID); replica != nil && err == nil {
 			r.host.inbox.addMessage(inboundMessage{replica: replica, source: r.source, message: message}, len(payload))
@@ -75,6 +78,8 @@ func (r *receiver) handleHeartbeats(payload []byte) error {
 		case replica == nil:
 		case r.method == methodHeartbeatAcks:
 			r.receiveHeartbeatAck(replica, beat)
+		case r.method == methodStepDown:
+			r.receiveStepDown(beat)
 		default:
 			r.receiveHeartbeat(replica, beat)
 		}
@@ -95,9 +100,11 @@ func (r *receiver) receiveHeartbeat(replica *Replica, beat heartbeat) {
 	if current.term == beat.term {
 		replica.leaderContactTick.Store(r.host.tick.Load() + beat.getSlackTicks())
 		r.host.latencySlackTicks.Store(beat.latencySlackTicks)
-		beat.hasSlowDisk = r.host.diskSpeed.wasLastSyncSlow.Load() || r.host.IsDataBlocked() || replica.isDamaged.Load() || replica.lacksMetaContact()
+		beat.hasSlowDisk = r.host.diskSpeed.isSlowAsSuccessor() || replica.isDamaged.Load() || replica.lacksMetaContact()
+		beat.hasSteadyDisk = r.host.hasSteadyDisk()
 		beat.diskLevel, beat.headroomBytes = replica.getReportedDiskLevel(beat.committed.Index), r.host.headroomBytes.Load()
 		beat.memoryPercent = r.host.getOwnMemoryPercent()
+		beat.isCongested = r.host.reportsCongestion()
 		r.acks = beat.appendTo(r.acks)
 		if current.leaderID == beat.leaderID {
 			r.nodeID = current.leader.ID
@@ -107,6 +114,13 @@ func (r *receiver) receiveHeartbeat(replica *Replica, beat heartbeat) {
 		}
 	}
 	r.offerToMember(beat.groupID, func(m *member) { m.handleHeartbeat(r.source, beat) })
+}
+
+func (r *receiver) receiveStepDown(beat heartbeat) {
+	r.offerToMember(beat.groupID, func(m *member) {
+		m.election.stepDownTerm = beat.term
+		m.followStepDown()
+	})
 }
 
 func (r *receiver) receiveHeartbeatAck(replica *Replica, ack heartbeat) {
@@ -121,7 +135,9 @@ func (r *receiver) receiveHeartbeatAck(replica *Replica, ack heartbeat) {
 	follower.headroomBytes.Store(ack.headroomBytes)
 	follower.hasReportedDisk.Store(true)
 	follower.memoryPercent.Store(ack.memoryPercent)
+	follower.isCongested.Store(ack.isCongested)
 	follower.hasSlowDisk.Store(ack.hasSlowDisk)
+	follower.hasSteadyDisk.Store(ack.hasSteadyDisk)
 	if follower.isDisconnected.Swap(false) {
 		signal(r.host.reportNeeded)
 	}
@@ -143,7 +159,10 @@ func (r *receiver) Close() {
 	for _, replica := range r.host.getReplicas() {
 		if r.method == methodHeartbeats {
 			r.offerToMember(replica.groupID, func(m *member) { m.handleLeaderDisconnect(r.nodeID) })
-			continue
+			// The next leader of meta would wait for a copy on this one.
+			if replica.groupID != metaGroupID {
+				continue
+			}
 		}
 		for _, follower := range replica.getStatus().configuration.peers {
 			if follower.node.ID == r.nodeID {

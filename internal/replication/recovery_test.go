@@ -224,6 +224,10 @@ func TestRestartedMetaMemberFindsAReplacementThatLeads(t *testing.T) {
 		}
 		for range 100 {
 			if leader := c.findLeaderMachine(0); leader != c.metas[2] {
+				// Voters campaign in the order of their random replica IDs, and a restart draws a new one.
+				c.crash(c.metas[2])
+				c.start(c.metas[2])
+				c.waitUntilHealthy()
 				restartWithFormerList(leader)
 			}
 		}

@@ -106,6 +106,15 @@ func (r *Replica) GetLeader() Node {
 // entries of earlier terms. It is false while the Host is stalled.
 func (r *Replica) IsLeader() bool { return r.getStatus().leadership != nil && !r.host.IsStalled() }
 
+// GetLeadership returns the term in which IsLeader is true, and a context that is canceled when that leadership ends. Otherwise it returns nil.
+func (r *Replica) GetLeadership() (term uint64, ctx context.Context) {
+	current := r.getStatus()
+	if r.host.IsStalled() {
+		return 0, nil
+	}
+	return current.term, current.leadership
+}
+
 // WaitForLeadership blocks until IsLeader is true, and returns a child of ctx
 // that is canceled when that leadership ends.
 func (r *Replica) WaitForLeadership(ctx context.Context) (context.Context, error) {

@@ -150,7 +150,7 @@ func TestSteadyCopysetSharesRoundsAndProbesRarely(t *testing.T) {
 	})
 }
 
-func TestBusyGroupHasOneRoundInFlight(t *testing.T) {
+func TestBusyGroupLimitsItsRoundsInFlight(t *testing.T) {
 	runScenario(t, 3, func(t *testing.T, c *cluster) {
 		const proposalCount = 4000
 		machine := c.findLeaderMachine(1)
@@ -172,11 +172,14 @@ func TestBusyGroupHasOneRoundInFlight(t *testing.T) {
 		assert.Less(t, machine.disk.syncCount.Load()-syncCount, int64(proposalCount/4))
 
 		c.isolate(machine, true, true)
-		propose()
-		time.Sleep(time.Millisecond)
-		propose()
-		require.Error(t, <-outcomes, "a deposed leader fails the round in flight")
-		require.Error(t, <-outcomes, "and the proposals that it holds")
+		const isolatedCount = 10
+		for range isolatedCount {
+			propose()
+			time.Sleep(time.Millisecond)
+		}
+		for range isolatedCount {
+			require.Error(t, <-outcomes, "a deposed leader fails the rounds in flight, and the proposals that it holds")
+		}
 		(&episode{cluster: c}).heal()
 	})
 }
@@ -337,5 +340,38 @@ func TestDrainHandsOverLeadership(t *testing.T) {
 			c.crash(leader)
 			c.start(leader)
 		}
+	})
+}
+
+func TestDrainWaitsForBrieflySilentFollowers(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		leader := c.findLeaderMachine(1)
+		require.NoError(t, c.write(1))
+		time.Sleep(400 * time.Millisecond)
+		for _, follower := range c.listFollowers(1) {
+			c.network.Cut(follower.address, leader.address)
+		}
+		time.Sleep(800 * time.Millisecond)
+		time.AfterFunc(100*time.Millisecond, c.network.Heal)
+		leader.process.Load().host.Drain(t.Context())
+		assert.False(t, getReplica(leader, 1).IsLeader())
+		assert.Less(t, c.waitUntil(func() error { return c.write(1) }), 100*time.Millisecond)
+	})
+}
+
+// A store logs its row locks just before a transfer.
+func TestTransferKeepsProposalsThatWaitForASync(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		leader, follower := c.findLeaderMachine(1), c.listFollowers(1)[0]
+		require.NoError(t, c.write(1))
+		leader.disk.syncDelay.Store(int64(time.Second))
+		lastIndex := getReplica(leader, 1).GetAppliedPosition().Index
+		for range 2 {
+			go func() { _ = c.write(1) }() // The outcome may be unknown.
+			time.Sleep(10 * time.Millisecond)
+		}
+		leader.process.Load().host.Drain(t.Context())
+		time.Sleep(3 * time.Second)
+		assert.Equal(t, lastIndex+3, getReplica(follower, 1).GetAppliedPosition().Index, "two commands and the first entry of the new term")
 	})
 }

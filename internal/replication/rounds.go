@@ -8,12 +8,12 @@ import (
 )
 
 // A round of replication costs two fsyncs and three messages, whatever its size.
-// So a leader holds proposals back in three cases: lazy ones until a round starts
-// among the same nodes, those of a busy group until its previous round has
-// committed, and all for Config.GetRoundInterval (journal/replication-rounds.md).
+// So a leader holds proposals back while its log is being synced, while its group has
+// maxRoundsInFlight, and for Config.GetRoundInterval. Lazy ones also wait until a
+// round starts among the same nodes (journal/decisions/commit-rounds.md).
 const (
-	// A store group is busy if it got busyProposalCount proposals in the last tick.
-	busyProposalCount = 100
+	// maxRoundsInFlight applies to a store group.
+	maxRoundsInFlight = 4
 	maxHeldBytes      = 64 << 10
 	// maxLazyTicks is the number of ticks after which lazy proposals start a round themselves.
 	maxLazyTicks = 2
@@ -46,16 +46,11 @@ func (m *member) queueProposal(p proposal) {
 	round.proposals = append(round.proposals, p)
 	round.sizeBytes = round.sizeBytes + len(p.data)
 	round.isDue = round.isDue || !p.isLazy
-	if m.leading != nil {
-		m.leading.proposalCount++
-	}
 	m.markDirty()
 }
 
 // handleRoundTick runs on a leader.
 func (m *member) handleRoundTick() {
-	l := m.leading
-	l.isBusy, l.proposalCount = m.groupID != metaGroupID && l.proposalCount >= busyProposalCount, 0
 	if round := &m.nextRound; len(round.proposals) > 0 {
 		round.tickCount++
 		round.isDue = round.isDue || round.tickCount >= maxLazyTicks
@@ -98,6 +93,10 @@ func (h *Host) delayNextRound() {
 
 func (h *Host) startDelayedRounds() {
 	h.spacing.isDelaying = false
+	h.markDueRounds()
+}
+
+func (h *Host) markDueRounds() {
 	for _, replica := range h.getReplicas() {
 		if replica.member.nextRound.isDue {
 			replica.member.markDirty()
@@ -106,13 +105,22 @@ func (h *Host) startDelayedRounds() {
 }
 
 func (m *member) shouldHoldProposals() bool {
-	isDue := m.nextRound.isDue && !m.host.spacing.isDelaying
-	if m.leading == nil || isDue && !m.leading.isBusy || m.nextRound.sizeBytes >= maxHeldBytes {
+	isDue := m.nextRound.isDue && !m.host.spacing.isDelaying && !m.host.sync.isRunning
+	if m.leading == nil || m.leading.successorID != raft.None || isDue && m.hasRoundCapacity(m.committed.Index) || m.nextRound.sizeBytes >= maxHeldBytes {
 		return false
 	}
 	// m.leading and m.committed do not yet reflect the messages of this iteration.
 	current := m.node.BasicStatus()
-	return current.RaftState == raft.StateLeader && (!isDue || current.GetCommit() < getLastPosition(m.log).Index)
+	return current.RaftState == raft.StateLeader && (!isDue || !m.hasRoundCapacity(current.GetCommit()))
+}
+
+func (m *member) hasRoundCapacity(committedIndex uint64) bool {
+	return m.groupID == metaGroupID || committedIndex >= m.leading.roundEndIndexes[0]
+}
+
+func (l *leadership) recordRound(endIndex uint64) {
+	copy(l.roundEndIndexes[:], l.roundEndIndexes[1:])
+	l.roundEndIndexes[maxRoundsInFlight-1] = endIndex
 }
 
 // stepProposals passes the queued proposals to Raft as one message, so that they

@@ -1,11 +1,13 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
+	"golang.org/x/time/rate"
 
 	"ordex.invalid/ordex.git/internal/base/node"
 )
@@ -14,8 +16,8 @@ const (
 	storeSegmentBytes = 16 << 20
 	// metaSegmentBytes is smaller because meta replays more of its log at start-up.
 	metaSegmentBytes = 4 << 20
-	// defaultSnapshotBytesPerSecond leaves most of a core, at both ends, to queries.
-	defaultSnapshotBytesPerSecond = 32 << 20
+	// metaSnapshotBytesPerSecond leaves most of a core, at both ends, to commits.
+	metaSnapshotBytesPerSecond = 32 << 20
 
 	minSegmentBytes = 1 << 10
 	// minSnapshotBytesPerSecond keeps a stream well within snapshotIdleTimeout.
@@ -38,5 +40,13 @@ func (s *Settings) RegisterFlags(flags *pflag.FlagSet) {
 		fmt.Sprintf("`size` of a replication log file, of which %d are kept (default: %s in a store, %s in meta)",
 			retainedSegmentCount, humanize.IBytes(storeSegmentBytes), humanize.IBytes(metaSegmentBytes)))
 	node.RegisterBoundedSizeFlag(flags, &s.SnapshotBytesPerSecond, "replica-copy-rate", minSnapshotBytesPerSecond, maxSettingBytes,
-		fmt.Sprintf("`size` per second at which this process sends data to new replicas (default: %s)", humanize.IBytes(defaultSnapshotBytesPerSecond)))
+		fmt.Sprintf("highest `size` per second at which this process sends data to new replicas (default: %s in meta; a store follows the latency of its queries)",
+			humanize.IBytes(metaSnapshotBytesPerSecond)))
+}
+
+func (c Config) getCopyRate() rate.Limit {
+	if c.Settings.SnapshotBytesPerSecond == 0 && c.PaceSnapshot != nil {
+		return rate.Inf
+	}
+	return rate.Limit(cmp.Or(c.Settings.SnapshotBytesPerSecond, metaSnapshotBytesPerSecond))
 }

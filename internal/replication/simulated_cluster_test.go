@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
@@ -42,6 +43,8 @@ type machine struct {
 	process atomic.Pointer[process]
 	// fileStore, if not nil, replaces files at the next start.
 	fileStore replication.FileStore
+	// runtimeFiles outlasts a process. It is nil after a power loss.
+	runtimeFiles *vfs.MemFS
 }
 
 // process is one run of a store or a meta member.
@@ -140,6 +143,10 @@ func (c *cluster) start(machines ...*machine) {
 
 func (c *cluster) startMeta(m *machine, p *process) {
 	endpoint := c.network.NewEndpoint(p.ctx, m.address)
+	m.runtimeFiles = cmp.Or(m.runtimeFiles, vfs.NewMem())
+	identityFile, err := m.runtimeFiles.OpenReadWrite("identity", vfs.WriteCategoryUnspecified)
+	require.NoError(c.t, err)
+	endpoint.IdentityFile = identityFile
 	host, replica, err := endpoint.OpenMetaHost(m.metaID, m.disk.getFileSystem(), slices.Clone(c.metaAddresses), m.disk.getMachine(0))
 	require.NoError(c.t, err)
 	p.host, p.directory = host, newMetaDirectory(m.disk.getMachine(0), replica)
@@ -194,6 +201,14 @@ func (c *cluster) startStore(m *machine, p *process) {
 
 // crash cuts the power of machines, all at one moment.
 func (c *cluster) crash(machines ...*machine) {
+	c.kill(machines...)
+	for _, m := range machines {
+		m.runtimeFiles = nil
+	}
+}
+
+// kill ends the processes of machines. Their disks may lose unsynced writes, but their runtime directories stay.
+func (c *cluster) kill(machines ...*machine) {
 	var crashed []*process
 	for _, m := range machines {
 		if p := m.process.Swap(nil); p != nil {
@@ -224,6 +239,11 @@ func findLeader(machines []*machine, groupID uint32) *process {
 
 func (c *cluster) findLeaderMachine(groupID uint32) *machine {
 	leader := findLeader(c.listMachines(), groupID)
+	if leader == nil {
+		// A transfer that balances the leaders leaves the group without one for a round trip.
+		time.Sleep(50 * time.Millisecond)
+		leader = findLeader(c.listMachines(), groupID)
+	}
 	require.NotNil(c.t, leader, "group %d has no leader", groupID)
 	return c.listMachines()[slices.IndexFunc(c.listMachines(), func(m *machine) bool { return m.address == leader.address })]
 }

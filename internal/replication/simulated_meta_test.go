@@ -125,6 +125,10 @@ func (d *metaDirectory) ListGroups() []*replicationpb.GroupRecord {
 	return slices.SortedFunc(maps.Values(d.groups), func(a, b *replicationpb.GroupRecord) int { return int(a.GetId()) - int(b.GetId()) })
 }
 
+func (*metaDirectory) CanDrainGroups() bool { return false }
+
+func (*metaDirectory) IsLosingRanges(uint32) bool { return false }
+
 func (*metaDirectory) GetGroupBytes(uint32) (uint64, bool) { return 0, true }
 
 func (*metaDirectory) GetDiskUsage(uint32) diskspace.Usage {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
 	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
@@ -42,8 +44,12 @@ type SimulatedNetwork struct {
 	endpoints map[string]*Endpoint
 	cuts      map[[2]string]bool
 	delays    map[string]time.Duration
+	throttles map[string]throttle
 	relayUser string
 }
+
+// throttle stalls a node at the start of each period.
+type throttle struct{ stall, period, phase time.Duration }
 
 func NewSimulatedNetwork(seed uint64) *SimulatedNetwork {
 	n := &SimulatedNetwork{random: rand.New(rand.NewPCG(seed, 1)), endpoints: map[string]*Endpoint{}}
@@ -65,6 +71,13 @@ func (n *SimulatedNetwork) Delay(address string, maxDelay time.Duration) {
 	n.delays[address] = maxDelay
 }
 
+// Throttle holds what address receives for stall in each period, as a CPU quota does.
+func (n *SimulatedNetwork) Throttle(address string, stall, period time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.throttles[address] = throttle{stall, period, time.Duration(n.random.Int64N(int64(period)))}
+}
+
 // EnableRelays makes the relays work that the process at address suggests.
 func (n *SimulatedNetwork) EnableRelays(address string) {
 	n.mutex.Lock()
@@ -77,12 +90,16 @@ func (n *SimulatedNetwork) Heal() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.cuts, n.delays = map[[2]string]bool{}, map[string]time.Duration{}
+	n.throttles = map[string]throttle{}
 }
 
 func (n *SimulatedNetwork) drawDelay(from, to string) (delay time.Duration, isDelivered bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return time.Duration(n.MinDelay.Load() + n.random.Int64N(int64(time.Millisecond+n.delays[from]+n.delays[to]))), !n.cuts[[2]string{from, to}]
+	if t, isThrottled := n.throttles[to]; isThrottled {
+		delay = max(t.stall-(time.Duration(time.Now().UnixNano())+t.phase)%t.period, 0)
+	}
+	return delay + time.Duration(n.MinDelay.Load()+n.random.Int64N(int64(time.Millisecond+n.delays[from]+n.delays[to]))), !n.cuts[[2]string{from, to}]
 }
 
 // Travel waits as long as a message takes, and reports whether it arrives.
@@ -100,6 +117,7 @@ func (n *SimulatedNetwork) Travel(ctx context.Context, from, to string) bool {
 type Endpoint struct {
 	Files        FileStore
 	GetDiskUsage func() diskspace.Usage
+	IdentityFile vfs.File
 
 	network *SimulatedNetwork
 	address string
@@ -132,6 +150,7 @@ func (e *Endpoint) OpenStoreHost(id uint32, fileSystem vfs.FS, open func(uint32)
 
 func (e *Endpoint) OpenMetaHost(id uint32, fileSystem vfs.FS, addresses []string, machine MetaStateMachine) (*Host, *Replica, error) {
 	config, env := e.newConfig(id, fileSystem, metaTickInterval)
+	env.identityFile = e.IdentityFile
 	return openMetaHost(config, env, addresses, machine)
 }
 
@@ -144,6 +163,8 @@ func (e *Endpoint) serve(host *Host) {
 }
 
 func (*Endpoint) setClusterID(transport.ClusterID) {}
+
+func (*Endpoint) getClusterVersion() version.Cluster { return version.Sale }
 
 // suggestRelay repairs the link to address if the Endpoint uses relays, and relayAddress reaches both ends.
 func (e *Endpoint) suggestRelay(address, relayAddress string) {
@@ -248,6 +269,8 @@ func (l *redialingLink) Append(method transport.Method, parts ...[]byte) error {
 
 func (*redialingLink) Flush() {}
 
+func (*redialingLink) GetBufferedBytes() int { return 0 }
+
 type simulatedMessage struct {
 	method      transport.Method
 	payload     []byte
@@ -267,7 +290,7 @@ func newSimulatedConn(from, to *Endpoint) *simulatedConn {
 func (c *simulatedConn) Append(method transport.Method, parts ...[]byte) error {
 	delay, isDelivered := c.from.network.drawDelay(c.from.address, c.to.address)
 	if method == methodRaft && c.from.network.DropsAppends.Load() {
-		_, message, _ := decodeRaftMessage(parts[0])
+		_, message, _ := decodeRaftMessage(slices.Concat(parts...))
 		isDelivered = isDelivered && message.GetType() != raftpb.MsgApp
 	}
 	if request := (&replicationpb.JoinRequest{}); method == methodJoin && c.from.network.ClearsKeepsState.Load() && proto.Unmarshal(parts[0], request) == nil {
@@ -279,7 +302,7 @@ func (c *simulatedConn) Append(method transport.Method, parts ...[]byte) error {
 		return nil
 	}
 	select {
-	case c.queue <- simulatedMessage{method: method, payload: append([]byte(nil), parts[0]...), arrivalTime: time.Now().Add(delay)}:
+	case c.queue <- simulatedMessage{method: method, payload: slices.Concat(parts...), arrivalTime: time.Now().Add(delay)}:
 		return nil
 	default:
 		return transport.ErrBufferFull
@@ -287,6 +310,8 @@ func (c *simulatedConn) Append(method transport.Method, parts ...[]byte) error {
 }
 
 func (*simulatedConn) Flush() {}
+
+func (*simulatedConn) GetBufferedBytes() int { return 0 }
 
 func (c *simulatedConn) deliver(reverse *simulatedConn) {
 	receivers := map[transport.Method]*receiver{}

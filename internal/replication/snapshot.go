@@ -10,7 +10,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
@@ -31,6 +30,12 @@ var (
 func (m *member) canSendSnapshot() bool {
 	return m.leading != nil && m.host.outgoingSnapshotCount < maxConcurrentSnapshots &&
 		m.host.tick.Load() >= m.leading.nextSnapshotTick
+}
+
+// replaysLongLog reports whether message would start an empty replica of a store on the group's whole history. That includes
+// dropped tables, which may not fit a disk that the state fits.
+func (m *member) replaysLongLog(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgApp && message.GetIndex() == 0 && m.groupID != metaGroupID && m.log.ExceedsBytes(0, m.committed.Index, maxAppendBytes)
 }
 
 // startSnapshot streams the state to a follower whose next entry is no longer in the log.
@@ -89,7 +94,7 @@ func (r *Replica) sendSnapshot(ctx context.Context, address string, others []str
 		}
 	}
 	err := r.host.network.sendSnapshot(ctx, address, func(writer io.Writer) error {
-		limited := bufio.NewWriterSize(limitedWriter{ctx, r.host.snapshotLimiter, writer}, snapshotChunkBytes)
+		limited := bufio.NewWriterSize(limitedWriter{ctx, r.host, writer}, snapshotChunkBytes)
 		if _, err := protodelim.MarshalTo(limited, header); err != nil {
 			return err
 		}
@@ -101,16 +106,20 @@ func (r *Replica) sendSnapshot(ctx context.Context, address string, others []str
 	return errors.Join(err, snapshot.Close())
 }
 
-// limitedWriter writes chunks of at most snapshotChunkBytes, at the limiter's rate.
+// limitedWriter writes chunks of at most snapshotChunkBytes, at the host's rate.
 type limitedWriter struct {
-	ctx     context.Context
-	limiter *rate.Limiter
-	writer  io.Writer
+	ctx    context.Context
+	host   *Host
+	writer io.Writer
 }
 
 func (w limitedWriter) Write(data []byte) (written int, err error) {
 	for chunk := range slices.Chunk(data, snapshotChunkBytes) {
-		if err := w.limiter.WaitN(w.ctx, len(chunk)); err != nil {
+		err := w.host.WaitForCopyRate(w.ctx, len(chunk))
+		if err == nil && w.host.paceSnapshot != nil {
+			err = w.host.paceSnapshot(w.ctx, len(chunk))
+		}
+		if err != nil {
 			return written, err
 		}
 		if _, err := w.writer.Write(chunk); err != nil {

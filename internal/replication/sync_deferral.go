@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"ordex.invalid/ordex.git/internal/base/invariant"
 )
 
 // A commit needs only a majority of disks, and an fsync is most of its cost. So
@@ -29,17 +31,19 @@ var deferrableMark = []byte{1}
 // syncDeferral belongs to the loop.
 type syncDeferral struct {
 	isSyncRequired bool
-	// holders lists the members with held acknowledgments.
-	holders []*member
+	// holders lists the members with held acknowledgments, and sealers those with sealed ones.
+	holders, sealers []*member
 	// penalties orders nodes by when they were last overtaken. It is shared by all
 	// groups, so that those with the same followers spare the same one.
 	penalties   map[uint32]uint64
 	lastPenalty uint64
 }
 
-// heldAcknowledgments wait for the next fsync, and deferrable ones for a probe too.
+// heldAcknowledgments wait for a sync, and deferrable ones for a probe too.
 type heldAcknowledgments struct {
-	messages                           []*raftpb.Message
+	messages []*raftpb.Message
+	// changedBytes is logstore.Store.GetChangedBytes at the last message. Only assertions use it.
+	changedBytes                       uint64
 	deferredAppendCount, deferredBytes int
 	isDue                              bool
 }
@@ -58,8 +62,8 @@ func (m *member) recordAppend(message *raftpb.Message) {
 }
 
 func (h *Host) isSyncDue() bool {
-	unsyncedBytes := h.logs.GetUnsyncedBytes()
-	return h.deferral.isSyncRequired || len(h.afterSync) > 0 || unsyncedBytes == 0 || unsyncedBytes >= maxDeferredBytes
+	bufferedBytes := h.logs.GetBufferedBytes()
+	return h.deferral.isSyncRequired || bufferedBytes == 0 || bufferedBytes >= maxDeferredBytes
 }
 
 // holdAcknowledgment queues a message until the log is durable. It replaces the
@@ -75,14 +79,15 @@ func (m *member) holdAcknowledgment(message *raftpb.Message) {
 			held = held[:len(held)-1]
 		}
 	}
-	if len(held) > 0 || message.GetReject() || m.held.deferredAppendCount == 0 {
+	if len(held) > 0 || message.GetReject() || m.held.deferredAppendCount == 0 || message.GetTo() == m.replicaID {
 		m.requireAcknowledgment()
 	}
-	m.held.messages = append(held, message)
+	m.held.messages, m.held.changedBytes = append(held, message), m.host.logs.GetChangedBytes()
 }
 
-// releaseAcknowledgments follows an fsync, which may have been for another group.
-func (h *Host) releaseAcknowledgments() {
+// sealAcknowledgments follows the write of all changes. It sets the due acknowledgments apart from later ones, which
+// need another sync.
+func (h *Host) sealAcknowledgments() {
 	h.deferral.isSyncRequired = false
 	h.deferral.holders = slices.DeleteFunc(h.deferral.holders, func(m *member) bool {
 		if len(m.held.messages) == 0 {
@@ -92,12 +97,26 @@ func (h *Host) releaseAcknowledgments() {
 		if !m.held.isDue {
 			return false
 		}
-		for _, message := range m.held.messages {
-			m.sendMessage(message)
-		}
-		m.held = heldAcknowledgments{messages: m.held.messages[:0]}
+		m.recordAcknowledgment()
+		m.sealed, m.held = m.held, m.sealed
+		h.deferral.sealers = append(h.deferral.sealers, m)
 		return true
 	})
+}
+
+// releaseAcknowledgments follows the sync of the changes that preceded sealAcknowledgments.
+func (h *Host) releaseAcknowledgments() {
+	for _, m := range h.deferral.sealers {
+		if invariant.Enabled {
+			m.assertSynced()
+		}
+		for _, message := range m.sealed.messages {
+			m.sendMessage(message)
+		}
+		m.sealed = heldAcknowledgments{messages: m.sealed.messages[:0]}
+	}
+	h.deferral.sealers = h.deferral.sealers[:0]
+	h.flushLinks()
 }
 
 // needsProbe reports whether a leader asks its followers for their acknowledgments
@@ -122,7 +141,7 @@ func (m *member) canDefer(recipient *peer, message *raftpb.Message) bool {
 	if m.leading == nil || m.sendsEmptyAppends || len(entries) == 0 || getEntryPosition(entries[len(entries)-1]) != getLastPosition(m.log) {
 		return false
 	}
-	return m.isSpare(recipient)
+	return m.isSpare(recipient) && !m.needsExtraCopies()
 }
 
 // isSpare reports whether the healthy voters that are preferred to follower form a quorum.

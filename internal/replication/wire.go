@@ -44,14 +44,16 @@ func encodeBool(value bool) uint64 {
 	return 0
 }
 
-func encodeRaftMessage(buffer []byte, groupID uint32, m *raftpb.Message) []byte {
+// encodeRaftMessage appends m up to the data of its last entry, which it returns without a copy. A wide entry is alone in its message.
+func encodeRaftMessage(buffer []byte, groupID uint32, m *raftpb.Message) (head, lastData []byte) {
 	buffer = varint.Append(buffer, uint64(groupID), uint64(m.GetType()), m.GetTo(), m.GetFrom(), m.GetTerm(),
 		m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), encodeBool(m.GetReject()))
 	buffer = varint.AppendBytes(buffer, m.GetContext())
 	for _, entry := range m.GetEntries() {
-		buffer = varint.AppendBytes(varint.Append(buffer, entry.GetTerm(), uint64(entry.GetType())), entry.GetData())
+		buffer = varint.Append(append(buffer, lastData...), entry.GetTerm(), uint64(entry.GetType()), uint64(len(entry.GetData())))
+		lastData = entry.GetData()
 	}
-	return buffer
+	return buffer, lastData
 }
 
 // decodeRaftMessage returns a message that does not refer to payload.
@@ -87,6 +89,8 @@ type heartbeat struct {
 	latencySlackTicks int64
 	// The remaining fields are set by the follower, in the acknowledgment.
 	hasSlowDisk   bool
+	hasSteadyDisk bool
+	isCongested   bool
 	diskLevel     diskLevel
 	headroomBytes uint64
 	memoryPercent uint32
@@ -94,14 +98,19 @@ type heartbeat struct {
 
 func (b heartbeat) appendTo(buffer []byte) []byte {
 	return varint.Append(buffer, uint64(b.groupID), b.leaderID, b.followerID, b.term, b.round, b.committed.Term, b.committed.Index,
-		encodeBool(b.isIdle), encodeBool(b.hasSlowDisk), uint64(b.diskLevel), b.headroomBytes, uint64(b.memoryPercent), uint64(b.latencySlackTicks))
+		encodeBool(b.isIdle), encodeBool(b.hasSlowDisk)|encodeBool(b.hasSteadyDisk)<<1|encodeBool(b.isCongested)<<2,
+		uint64(b.diskLevel), b.headroomBytes, uint64(b.memoryPercent), uint64(b.latencySlackTicks))
 }
 
 func readHeartbeat(reader *varint.Reader) heartbeat {
-	return heartbeat{
+	b := heartbeat{
 		groupID: reader.ReadUint32(), leaderID: reader.ReadUint64(), followerID: reader.ReadUint64(), term: reader.ReadUint64(),
-		round: reader.ReadUint64(), committed: Position{Term: reader.ReadUint64(), Index: reader.ReadUint64()},
-		isIdle: reader.ReadUint64() != 0, hasSlowDisk: reader.ReadUint64() != 0, diskLevel: reader.ReadUint32(),
-		headroomBytes: reader.ReadUint64(), memoryPercent: reader.ReadUint32(), latencySlackTicks: int64(reader.ReadUint32()),
+		round: reader.ReadUint64(), committed: Position{Term: reader.ReadUint64(), Index: reader.ReadUint64()}, isIdle: reader.ReadUint64() != 0,
 	}
+	flags := reader.ReadUint64()
+	b.hasSlowDisk, b.hasSteadyDisk = flags&1 != 0, flags&2 != 0
+	b.isCongested = flags&4 != 0
+	b.diskLevel, b.headroomBytes = reader.ReadUint32(), reader.ReadUint64()
+	b.memoryPercent, b.latencySlackTicks = reader.ReadUint32(), int64(reader.ReadUint32())
+	return b
 }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,7 +18,7 @@ func FuzzRaftMessageRoundTrip(f *testing.F) {
 		logstore.NewEntry(8, 6, raftpb.EntryNormal, []byte("data")),
 		logstore.NewEntry(9, 7, raftpb.EntryConfChangeV2, []byte{}),
 	}
-	encoded := encodeRaftMessage(nil, 10, message)
+	encoded := slices.Concat(encodeRaftMessage(nil, 10, message))
 	groupID, decoded, err := decodeRaftMessage(encoded)
 	require.NoError(f, err)
 	require.EqualValues(f, 10, groupID)
@@ -31,7 +32,7 @@ func FuzzRaftMessageRoundTrip(f *testing.F) {
 		if err != nil {
 			return
 		}
-		_, second, err := decodeRaftMessage(encodeRaftMessage(nil, groupID, first))
+		_, second, err := decodeRaftMessage(slices.Concat(encodeRaftMessage(nil, groupID, first)))
 		require.NoError(t, err)
 		require.True(t, proto.Equal(first, second))
 	})

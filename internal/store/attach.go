@@ -22,7 +22,7 @@ const (
 )
 
 func (s *server) handleAttach(ctx context.Context, request *storepb.AttachRequest) (*storepb.Outcome, error) {
-	if replica := s.host.GetReplica(request.GroupId); replica != nil && replica.LacksSpace() {
+	if replica := s.host.GetReplica(request.GroupId); replica != nil && replica.IsAtDiskReserve() {
 		return nil, newDiskFullError(request.GroupId)
 	}
 	fetch := &storepb.FetchFilesRequest{Checksums: storepb.ListChecksums(request.Extents), SourceAddresses: request.SourceAddresses}

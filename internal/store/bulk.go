@@ -21,7 +21,8 @@ func (s *server) serveBulkJobs(ctx context.Context) (stop func()) {
 		RunDirectory: filepath.Join(s.config.DataDirectory, runDirectory),
 		Node:         s.node, Meta: s.meta, Files: s.files, OpenSnapshot: s.openSnapshot,
 		SortMemoryBytes: int(cmp.Or(s.config.MemoryLimitBytes, machine.GetMemoryBytes()) / sortMemoryDivisor),
-		Pause:           s.db.PauseJob, IsServing: s.db.IsServing, CheckSpace: s.copier.CheckSpace,
+		Pause:           s.db.Pacing.PauseJobIfDue, IsServing: s.db.IsServing, CheckSpace: s.copier.CheckSpace,
+		CheckRowSize: s.checkRowSize, WideRows: s.engine.WideRows,
 	})
 	ctx, stop = context.WithCancel(ctx)
 	s.tasks.Go(func() { s.bulk.RunCleanup(ctx) })

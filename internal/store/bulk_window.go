@@ -2,139 +2,116 @@ package store
 
 import (
 	"context"
-	"math"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
 
 const (
-	// A window bounds the large commands of a group that are logged and not yet applied, since a small write waits
-	// for all of them. Commands below minWindowedCost do not count, and none counts for more than initialWindowCost.
-	initialWindowCost, maxWindowCost, minWindowedCost = 6 << 10, 32 << 10, 256
-	resolveStepCost                                   = 4 << 10
-	// A key costs as much as bytesPerCost bytes. The keys of an import are not counted, but assumed to have importBytesPerCost.
-	bytesPerCost, importBytesPerCost = 512, 256
-	// A window adapts so that commands take about targetCommandTime. A fixed one would limit the keys per round trip.
-	targetCommandTime = 200 * time.Millisecond
-	// It exceeds initialWindowCost only while commands take at most maxQueuedTimeRatio times the fastest, and so wait for the
-	// network and not for each other. Otherwise a wide window gains nothing, and is full when applying suddenly slows.
-	maxQueuedTimeRatio = 2
-	// After idleWindowTimeout a window forgets its width, since the next commands may be slower for their cost.
-	idleWindowTimeout = time.Second
+	// Commands with fewer than minBulkKeyCount keys pass at once. A key costs as much as bytesPerKey bytes. Those of a
+	// resolution, an undo or an import are not counted.
+	minBulkKeyCount, bytesPerKey, importBytesPerKey = 256, 512, 256
+	// replicationCostPerKey is charged before a command is logged. Each replica also charges the time that it takes to apply it.
+	replicationCostPerKey = 500 * time.Nanosecond
+	// A window holds one command beside foreground requests, and unpacedCommandCount otherwise. It holds one more for
+	// each roundTripPerCommand to the nearest replica, since those wait for the network and not for each other.
+	unpacedCommandCount, maxCommandCount = 4, 16
+	roundTripPerCommand                  = 4 * time.Millisecond
+	windowSize                           = 1 << 20
 	// A replica that is near its memory limit reports at least scarceMemoryPercent. Large commands then pause, so that it catches up.
-	scarceMemoryPercent      = 90
-	scarceMemoryPausePerCost = 40 * time.Microsecond
+	scarceMemoryPercent     = 90
+	scarceMemoryPausePerKey = 40 * time.Microsecond
 )
-
-func countWrites(writes []byte) (count int) {
-	for _, rest, err := storepb.NextWrite(writes); err == nil; _, rest, err = storepb.NextWrite(rest) {
-		count++
-	}
-	return count
-}
 
 // hasManyWrites detects a large prepare whose keys are so short that it has less than bulkWriteBytes.
 func hasManyWrites(writes []byte) bool {
-	return len(writes) >= storepb.TargetPrepareKeyCount && countWrites(writes) >= storepb.TargetPrepareKeyCount
+	return len(writes) >= storepb.TargetPrepareKeyCount && storepb.CountWrites(writes) >= storepb.TargetPrepareKeyCount
 }
 
-// estimateCost returns the work of applying command, in keys.
-func estimateCost(command []byte) int64 {
-	cost := len(command) / bytesPerCost
+// estimateKeyCount returns the work of applying command.
+func estimateKeyCount(command []byte) int {
+	keyCount := len(command) / bytesPerKey
 	switch kind := mvcc.CommandKind(command[0]); {
 	case kind == mvcc.CommandPrepare:
-		cost += countWrites(findWrites(command[1:]))
-	case isResolution(command):
-		cost += resolveStepCost
+		keyCount += storepb.CountWrites(storepb.FindWrites(command[1:]))
+	case removesIntents(command):
+		keyCount += storepb.TargetPrepareKeyCount
 	case kind == mvcc.CommandImport:
-		cost = len(command) / importBytesPerCost
+		keyCount = len(command) / importBytesPerKey
 	}
-	return int64(min(cost, initialWindowCost))
+	return keyCount
 }
 
-// bulkWindow admits the large commands of one group in order of arrival.
+func removesIntents(command []byte) bool {
+	kind := mvcc.CommandKind(command[0])
+	return kind == mvcc.CommandResolve || kind == mvcc.CommandResolveInKeyOrder || kind == mvcc.CommandUndo
+}
+
+// bulkWindow bounds the large commands of a group that are logged and not yet applied, since a small write or a read waits for
+// all of them. It admits them in order of arrival.
 type bulkWindow struct {
-	// A command takes the part of shares that its cost has of costLimit. Only the holder of turn waits for
-	// shares, so that the others get the limit of their own time.
-	shares, turn            *semaphore.Weighted
-	costLimit, admittedCost atomic.Int64
-	// fastestNanoseconds is the least time of a command since the window was idle.
-	fastestNanoseconds atomic.Int64
-	releasedAt         atomic.Pointer[time.Time]
-}
-
-func newBulkWindow() *bulkWindow {
-	w := &bulkWindow{shares: semaphore.NewWeighted(maxWindowCost), turn: semaphore.NewWeighted(1)}
-	w.costLimit.Store(initialWindowCost)
-	w.fastestNanoseconds.Store(math.MaxInt64)
-	return w
+	// Only the holder of turn waits for a part of space, so that the others get the limit of their own time.
+	space, turn *semaphore.Weighted
 }
 
 // bulkWindowKey gives resolutions a window of their own. They free the disk space for which a prepare may wait in its window.
 type bulkWindowKey struct {
-	groupID      uint32
-	isResolution bool
-}
-
-func isResolution(command []byte) bool {
-	kind := mvcc.CommandKind(command[0])
-	return kind == mvcc.CommandResolve || kind == mvcc.CommandResolveInKeyOrder
+	groupID        uint32
+	removesIntents bool
 }
 
 func (s *server) getBulkWindow(groupID uint32, command []byte) *bulkWindow {
-	stored, _ := s.bulkWindows.LoadOrStore(bulkWindowKey{groupID, isResolution(command)}, newBulkWindow())
+	stored, _ := s.bulkWindows.LoadOrStore(bulkWindowKey{groupID, removesIntents(command)}, &bulkWindow{semaphore.NewWeighted(windowSize), semaphore.NewWeighted(1)})
 	return stored.(*bulkWindow)
 }
 
-// admitCommand waits until command may be logged. Unless it fails, the caller calls release once command has an outcome.
-func (w *bulkWindow) admitCommand(ctx context.Context, command []byte, isMemoryScarce func() bool) (release func(), err error) {
-	cost := estimateCost(command)
-	if cost < minWindowedCost {
+// getWindowKeyCount returns the present limit of a window of group.
+func (s *server) getWindowKeyCount(group groupCapacity) int {
+	commandCount := 1 + int(group.GetRoundTrip()/roundTripPerCommand)
+	if group.GetMemoryPercent() >= scarceMemoryPercent {
+		return 1
+	} else if !s.db.Pacing.GetStatus().IsPacing {
+		commandCount += unpacedCommandCount - 1
+	}
+	return min(commandCount, maxCommandCount) * storepb.TargetPrepareKeyCount
+}
+
+// enterWindow waits for the window of command, and then for the store's share of bulk work. Unless it fails, the
+// caller calls leaveWindow once command has an outcome.
+func (s *server) enterWindow(ctx context.Context, group groupCapacity, command []byte) (leaveWindow func(), err error) {
+	keyCount := estimateKeyCount(command)
+	if keyCount < minBulkKeyCount {
 		return func() {}, nil
 	}
-	if err := w.turn.Acquire(ctx, 1); err != nil {
+	window := s.getBulkWindow(group.GroupID(), command)
+	if err := window.turn.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	if releasedAt := w.releasedAt.Load(); releasedAt != nil && w.admittedCost.Load() == 0 && time.Since(*releasedAt) > idleWindowTimeout {
-		w.costLimit.Store(min(w.costLimit.Load(), initialWindowCost))
-		w.fastestNanoseconds.Store(math.MaxInt64)
-	}
-	share := int64(maxWindowCost)
-	if !isMemoryScarce() {
-		share = min(cost*maxWindowCost/w.costLimit.Load(), maxWindowCost)
-	}
-	err = w.shares.Acquire(ctx, share)
-	w.turn.Release(1)
+	size := int64(min(keyCount*windowSize/s.getWindowKeyCount(group), windowSize))
+	err = window.space.Acquire(ctx, size)
+	window.turn.Release(1)
 	if err != nil {
 		return nil, err
 	}
 	// The pause is bounded, because the memory may belong to something that only a write releases.
-	if isMemoryScarce() {
-		time.Sleep(time.Duration(cost) * scarceMemoryPausePerCost)
+	if group.GetMemoryPercent() >= scarceMemoryPercent {
+		time.Sleep(time.Duration(min(keyCount, 3*storepb.TargetPrepareKeyCount)) * scarceMemoryPausePerKey)
 	}
-	startTime, precedingCost := time.Now(), w.admittedCost.Add(cost)
-	return func() {
-		w.adaptLimit(cost, precedingCost, max(int64(time.Since(startTime)), 1))
-		w.releasedAt.Store(new(time.Now()))
-		w.admittedCost.Add(-cost)
-		w.shares.Release(share)
-	}, nil
+	if group.TakeCongestionReport() {
+		s.db.Pacing.RecordSlowPeer()
+	}
+	_ = s.db.Pacing.Wait(ctx, time.Duration(keyCount)*replicationCostPerKey) // The caller's next wait reports the end of ctx.
+	return func() { window.space.Release(size) }, nil
 }
 
-// adaptLimit follows a command that took nanoseconds, with precedingCost in the window. Concurrent updates may replace each other.
-func (w *bulkWindow) adaptLimit(cost, precedingCost, nanoseconds int64) {
-	fastest := min(w.fastestNanoseconds.Load(), nanoseconds)
-	w.fastestNanoseconds.Store(fastest)
-	limit := w.costLimit.Load() + cost
-	if nanoseconds > maxQueuedTimeRatio*fastest {
-		limit = min(limit, max(limit-2*cost, initialWindowCost))
+// getStepKeyCount returns the MaxKeyCount of the next resolution or undo. 0 selects the larger default.
+func (s *server) getStepKeyCount() uint32 {
+	if s.node.GetClusterVersion() < version.Sale || !s.db.Pacing.GetStatus().IsPacing {
+		return 0
 	}
-	// This much work would have taken targetCommandTime.
-	affordableCost := precedingCost * int64(targetCommandTime) / nanoseconds
-	w.costLimit.Store(max(min(affordableCost, limit, maxWindowCost), minWindowedCost))
+	return storepb.TargetPrepareKeyCount
 }

@@ -1,16 +1,21 @@
 package store
 
 import (
-	"context"
 	"encoding/binary"
+	"errors"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/replication"
+	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
 
@@ -22,97 +27,86 @@ func buildDeletion(keyCount int) []byte {
 	return mvcc.EncodeCommand(mvcc.CommandPrepare, &storepb.PrepareRequest{Writes: writes})
 }
 
-// fillWindow admits copies of command until one must wait, or there are 100, and then releases them after applyTime.
-func fillWindow(window *bulkWindow, command []byte, isMemoryScarce bool, applyTime time.Duration) (admittedCount int) {
+// testGroup has no quorum with free space.
+type testGroup struct {
+	groupCapacity
+	memoryPercent uint32
+	roundTrip     time.Duration
+	isCongested   bool
+}
+
+func (testGroup) GroupID() uint32               { return 1 }
+func (testGroup) IsAtDiskReserve() bool         { return true }
+func (g testGroup) GetMemoryPercent() uint32    { return g.memoryPercent }
+func (g testGroup) GetRoundTrip() time.Duration { return g.roundTrip }
+func (g testGroup) TakeCongestionReport() bool  { return g.isCongested }
+
+// runOnServer runs test in simulated time, on a server that has only a database.
+func runOnServer(t *testing.T, test func(*testing.T, *server)) {
+	synctest.Test(t, func(t *testing.T) {
+		db, err := disk.Open(disk.Config{Directory: "data", CacheBytes: 1 << 20, FS: vfs.NewMem()})
+		require.NoError(t, err)
+		defer func() { require.NoError(t, db.Close()) }()
+		// The usage of a missing directory is unknown, so the server's own disk is not near its reserve.
+		test(t, &server{db: db, space: diskspace.NewMonitor(t.TempDir()+"/missing", 0)})
+	})
+}
+
+// fillWindow admits copies of command until one times out, or there are 100, and then releases them.
+func (s *server) fillWindow(t *testing.T, group testGroup, command []byte) (admittedCount int) {
 	for ; admittedCount < 100; admittedCount++ {
-		ctx, cancel := context.WithTimeout(context.Background(), time.Microsecond)
-		release, err := window.admitCommand(ctx, command, func() bool { return isMemoryScarce })
-		cancel()
+		leaveWindow, err := s.admitBulk(t.Context(), group, command, usesNoSpace)
 		if err != nil {
+			require.ErrorIs(t, err, replication.ErrOverloaded)
 			break
 		}
-		defer release()
+		defer leaveWindow()
 	}
-	time.Sleep(applyTime)
 	return admittedCount
 }
 
 func TestBulkWindowBoundsTheWorkBeforeASmallWrite(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		window, large := newBulkWindow(), buildDeletion(storepb.TargetPrepareKeyCount)
+	runOnServer(t, func(t *testing.T, s *server) {
+		large := buildDeletion(storepb.TargetPrepareKeyCount)
 		require.Less(t, len(large), bulkWriteBytes)
-		require.True(t, hasManyWrites(findWrites(large[1:])))
-		require.Equal(t, 1, fillWindow(newBulkWindow(), buildDeletion(100_000), false, 0))
-		require.Equal(t, 2, fillWindow(window, large, false, time.Second))
-		require.Equal(t, 100, fillWindow(window, buildDeletion(10), true, 0))
-		require.Equal(t, 1, fillWindow(window, large, false, 0), "after a slow command")
-		require.Equal(t, 1, fillWindow(window, large, false, 0), "a fast command adds only its own cost")
-		require.Equal(t, 2, fillWindow(window, large, false, 0), "after fast commands")
-		startTime := time.Now()
-		require.Equal(t, 1, fillWindow(window, large, true, 0), "with scarce memory")
-		require.Greater(t, time.Since(startTime), storepb.TargetPrepareKeyCount*scarceMemoryPausePerCost)
-	})
-}
-
-func TestBulkWindowWidensOnlyWhileCommandsAreFast(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		window, large := newBulkWindow(), buildDeletion(storepb.TargetPrepareKeyCount)
-		const roundTrip = 30 * time.Millisecond
-		for range 10 {
-			fillWindow(window, large, false, roundTrip)
-		}
-		require.Greater(t, fillWindow(window, large, false, 2*time.Second), 5)
-		require.Equal(t, 1, fillWindow(window, large, false, roundTrip))
-	})
-}
-
-func TestIdleBulkWindowForgetsItsWidth(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		window, large := newBulkWindow(), buildDeletion(storepb.TargetPrepareKeyCount)
-		for range 10 {
-			fillWindow(window, large, false, 0)
-		}
-		count := fillWindow(window, large, false, 0)
-		require.Greater(t, count, 5)
-		require.LessOrEqual(t, count, maxWindowCost/storepb.TargetPrepareKeyCount)
-		time.Sleep(2 * idleWindowTimeout)
-		require.Equal(t, 2, fillWindow(window, large, false, 0))
+		require.True(t, hasManyWrites(storepb.FindWrites(large[1:])))
+		require.Equal(t, 100, s.fillWindow(t, testGroup{memoryPercent: 100}, buildDeletion(10)))
+		require.Equal(t, 1, s.fillWindow(t, testGroup{}, buildDeletion(100_000)))
+		require.Equal(t, unpacedCommandCount-1, s.fillWindow(t, testGroup{}, large))
+		require.Equal(t, maxCommandCount-1, s.fillWindow(t, testGroup{roundTrip: time.Second}, large), "with distant replicas")
+		require.Equal(t, 1, s.fillWindow(t, testGroup{memoryPercent: 100}, large), "with scarce memory")
+		s.fillWindow(t, testGroup{isCongested: true}, large)
+		require.Equal(t, 1, s.fillWindow(t, testGroup{}, large), "after a follower's report of congestion")
 	})
 }
 
 func TestResolutionsDoNotWaitBehindPrepares(t *testing.T) {
-	s, prepare := &server{}, buildDeletion(100_000)
-	release, err := s.getBulkWindow(1, prepare).admitCommand(t.Context(), prepare, func() bool { return false })
-	require.NoError(t, err)
-	defer release()
-	require.Same(t, s.getBulkWindow(1, prepare), s.getBulkWindow(1, buildDeletion(1)))
-	resolution := mvcc.EncodeCommand(mvcc.CommandResolveInKeyOrder, &storepb.ResolveRequest{})
-	synctest.Test(t, func(t *testing.T) {
-		require.Equal(t, 1, fillWindow(s.getBulkWindow(1, resolution), resolution, false, 0))
+	runOnServer(t, func(t *testing.T, s *server) {
+		leaveWindow, err := s.enterWindow(t.Context(), testGroup{}, buildDeletion(100_000))
+		require.NoError(t, err)
+		defer leaveWindow()
+		require.Positive(t, s.fillWindow(t, testGroup{}, mvcc.EncodeCommand(mvcc.CommandResolveInKeyOrder, &storepb.ResolveRequest{})))
 	})
 }
 
-func TestBulkWindowStaysNarrowWhileCommandsWaitForEachOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		window, large := newBulkWindow(), buildDeletion(storepb.TargetPrepareKeyCount)
-		initialCount := fillWindow(window, large, false, 2*time.Millisecond)
-		for range 10 {
-			fillWindow(window, large, false, 10*time.Millisecond)
+func TestQueuedPreparesLearnThatTheDisksAreFull(t *testing.T) {
+	runOnServer(t, func(t *testing.T, s *server) {
+		command := buildDeletion(100_000)
+		leaveWindow, err := s.admitBulk(t.Context(), testGroup{}, command, usesNoSpace)
+		require.NoError(t, err)
+		const writerCount = 8
+		var writers sync.WaitGroup
+		for range writerCount {
+			time.Sleep((bulkWriteTimeout - spaceTimeout) / writerCount)
+			writers.Go(func() {
+				err := replication.ErrOverloaded
+				for attemptCount := 0; attemptCount < 3 && errors.Is(err, replication.ErrOverloaded); attemptCount++ {
+					_, err = s.admitBulk(t.Context(), testGroup{}, command, addsData)
+				}
+				assert.ErrorIs(t, err, errQuorumAtDiskReserve)
+			})
 		}
-		require.Equal(t, initialCount, fillWindow(window, large, false, 10*time.Millisecond))
-	})
-}
-
-func TestBulkCommandIsNotLoggedOutsideItsWindow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		// The server has no database, which a command uses only after its admission.
-		s, replica, command := &server{}, &replication.Replica{}, buildDeletion(storepb.TargetPrepareKeyCount)
-		require.True(t, s.getBulkWindow(replica.GroupID(), command).turn.TryAcquire(1))
-		startTime := time.Now()
-		require.NotPanics(t, func() {
-			_, _, err := s.proposeBulk(t.Context(), replica, command, deletesOrLocks)
-			require.ErrorIs(t, err, replication.ErrOverloaded)
-		})
-		require.Equal(t, bulkWriteTimeout, time.Since(startTime))
+		leaveWindow()
+		writers.Wait()
 	})
 }

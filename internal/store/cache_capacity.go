@@ -3,6 +3,8 @@ package store
 import (
 	"context"
 	"runtime"
+	"runtime/debug"
+	"sync"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/base/machine"
@@ -14,45 +16,82 @@ const (
 	// minHeadroomBytes covers what the process allocates between two checks.
 	minHeadroomBytes  = 16 << 20
 	capacityStepBytes = 8 << 20
+	// rowCopyCount copies of a wide row can be allocated during one step, by it and by the network.
+	rowCopyCount = 12
 	// The cache grows by a step once the headroom has allowed that for capacityGrowthDelay.
 	capacityGrowthDelay = 5 * time.Second
 )
 
-// adaptPageCacheCapacity shrinks the page cache while the process is near its limit, until ctx ends. A bulk write needs
-// tens of megabytes whatever the limit, which can exceed the shares of a small one (journal/store-memory.md).
-func (s *server) adaptPageCacheCapacity(ctx context.Context) {
-	maxBytes := s.memory.pageCacheBytes
-	minBytes := min(maxBytes, machine.HugePageBytes)
-	capacityBytes := maxBytes
-	setCapacity := func(size int64) {
-		capacityBytes = min(max(size/machine.HugePageBytes*machine.HugePageBytes, minBytes), maxBytes)
-		s.caches.PageCache.SetCapacity(capacityBytes)
-	}
+// cacheCapacity is the current capacity of the page cache and the row cache together.
+type cacheCapacity struct {
+	mutex     sync.Mutex
+	sizeBytes int64
+	// The cache does not grow before growthTime.
+	growthTime time.Time
+}
 
+// adaptCacheCapacity shrinks the caches while the process is near its limit, until ctx ends. A bulk write needs
+// tens of megabytes whatever the limit, which can exceed the shares of a small one (journal/decisions/store-memory.md).
+func (s *server) adaptCacheCapacity(ctx context.Context) {
 	// Collections are frequent when the heap outgrows its share, and cost an idle store no wake-up.
 	collections := make(chan struct{}, 1)
 	signalCollections(ctx, collections)
-	var growthTime time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-collections:
+			s.updateCacheCapacity()
 		}
-		for capacityBytes > minBytes && s.getMemoryHeadroomBytes() < minHeadroomBytes {
-			setCapacity(capacityBytes - capacityStepBytes)
-			growthTime = time.Now().Add(capacityGrowthDelay)
-		}
-		s.isPageCacheMinimal.Store(capacityBytes == minBytes)
-		s.updateMemoryScarcity(s.getMemoryHeadroomBytes())
-		switch {
-		case capacityBytes == maxBytes:
-		case s.getMemoryHeadroomBytes() < minHeadroomBytes+capacityStepBytes:
-			growthTime = time.Now().Add(capacityGrowthDelay)
-		case time.Now().After(growthTime):
-			setCapacity(capacityBytes + capacityStepBytes)
-			growthTime = time.Now().Add(capacityGrowthDelay)
-		}
+	}
+}
+
+func (s *server) updateCacheCapacity() {
+	c := &s.capacity
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	s.shrinkCachesLocked(minHeadroomBytes)
+	s.updateMemoryScarcity(s.getMemoryHeadroomBytes())
+	switch {
+	case c.sizeBytes == s.memory.segmentCacheBytes:
+	case s.getMemoryHeadroomBytes() < minHeadroomBytes+capacityStepBytes:
+		c.growthTime = time.Now().Add(capacityGrowthDelay)
+	case time.Now().After(c.growthTime):
+		s.resizeCachesLocked(c.sizeBytes + capacityStepBytes)
+	}
+}
+
+func (s *server) getMinCacheCapacityBytes() int64 {
+	return min(s.memory.segmentCacheBytes, machine.HugePageBytes)
+}
+
+func (s *server) resizeCachesLocked(sizeBytes int64) {
+	c := &s.capacity
+	c.sizeBytes = min(max(sizeBytes/machine.HugePageBytes*machine.HugePageBytes, s.getMinCacheCapacityBytes()), s.memory.segmentCacheBytes)
+	c.growthTime = time.Now().Add(capacityGrowthDelay)
+	s.caches.SetCapacity(c.sizeBytes)
+}
+
+func (s *server) shrinkCachesLocked(headroomBytes int64) {
+	c := &s.capacity
+	for c.sizeBytes > s.getMinCacheCapacityBytes() && s.getMemoryHeadroomBytes() < headroomBytes {
+		s.resizeCachesLocked(c.sizeBytes - capacityStepBytes)
+	}
+	s.isCacheMinimal.Store(c.sizeBytes == s.getMinCacheCapacityBytes())
+}
+
+// freeMemoryForRow precedes a step that copies a wide row. Its copies are allocated faster than a collection would react.
+func (s *server) freeMemoryForRow(rowBytes int64) {
+	copyBytes := rowCopyCount * min(rowBytes, s.memory.getMaxRowBytes())
+	if s.getMemoryHeadroomBytes() >= minHeadroomBytes+copyBytes {
+		return
+	}
+	s.capacity.mutex.Lock()
+	s.shrinkCachesLocked(minHeadroomBytes + copyBytes)
+	s.capacity.mutex.Unlock()
+	if s.getMemoryHeadroomBytes() < copyBytes {
+		debug.FreeOSMemory()
+		malloc.ReleaseFreeMemory()
 	}
 }
 

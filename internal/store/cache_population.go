@@ -15,7 +15,7 @@ const (
 )
 
 // populatePageCache takes the page faults of the cache while the store is idle, once it has more data than the
-// cache holds. In a virtual machine each costs as much as three device reads (journal/device-reads.md).
+// cache holds. In a virtual machine each costs as much as three device reads (journal/decisions/device-reads.md).
 func (s *server) populatePageCache(ctx context.Context) {
 	var previousBytes int64
 	isIdle := func() bool { return !s.db.HasReadWithin(populationIdleTime) }
@@ -23,8 +23,8 @@ func (s *server) populatePageCache(ctx context.Context) {
 		if !isIdle() {
 			continue
 		}
-		fileBytes := s.files.GetUsage().DiskBytes
-		isNeeded := fileBytes > s.memory.pageCacheBytes && fileBytes == previousBytes
+		fileBytes := s.files.GetDiskBytes()
+		isNeeded := fileBytes > s.memory.segmentCacheBytes && fileBytes == previousBytes
 		previousBytes = fileBytes
 		for isNeeded && isIdle() && s.getMemoryHeadroomBytes() >= minHeadroomBytes+machine.HugePageBytes && wait.Sleep(ctx, populationPause) == nil {
 			isNeeded = s.caches.PageCache.PopulateNextPage()

@@ -27,21 +27,15 @@ type decisionHandler struct {
 	backlogs map[uint32][]*storepb.Resolution
 }
 
-func (d *decisionHandler) HandleMessage(message []byte) error {
-	groupID, err := findGroupID(message)
-	replica, group := d.server.host.GetReplica(groupID), d.server.engine.GetGroup(groupID)
-	if err != nil || replica == nil || !replica.IsLeader() {
-		return err
-	}
-	if !group.IsResolving() {
-		replica.ProposeLazily(mvcc.WrapCommand(group.GetResolveKind(), message))
-	}
-	if !group.HasLargePrepares() {
-		return nil
-	}
+func (d *decisionHandler) handleMessage(message []byte) {
 	request := &storepb.ResolveRequest{}
 	if err := proto.Unmarshal(message, request); err != nil {
-		return err
+		slog.Warn("ignoring an undecodable message with decisions", "error", err)
+		return
+	}
+	groupID := request.GroupId
+	if isLeader := d.server.releaseLocks(groupID, request.Resolutions) == nil; !isLeader || !d.server.engine.GetGroup(groupID).HasLargePrepares() {
+		return
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -52,11 +46,7 @@ func (d *decisionHandler) HandleMessage(message []byte) error {
 	if !isRunning {
 		d.server.tasks.Go(func() { d.resolveBacklog(groupID) })
 	}
-	return nil
 }
-
-func (d *decisionHandler) EndBurst() {}
-func (d *decisionHandler) Close()    {}
 
 func (d *decisionHandler) resolveBacklog(groupID uint32) {
 	for backlog := d.takeBacklog(groupID); len(backlog) > 0; backlog = d.takeBacklog(groupID) {
@@ -86,6 +76,7 @@ func (s *server) resolveInSteps(ctx context.Context, groupID uint32, resolutions
 	}
 	request := &storepb.ResolveRequest{GroupId: groupID, Resolutions: resolutions, InSteps: true}
 	for isUnfinished := len(resolutions) > 0; isUnfinished; {
+		request.MaxKeyCount = s.getStepKeyCount()
 		outcome, err := s.proposeCommand(ctx, replica, mvcc.EncodeCommand(group.GetResolveKind(), request), group.IsResolving())
 		switch {
 		case err == nil:

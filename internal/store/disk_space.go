@@ -12,14 +12,13 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/diskspace"
+	"ordex.invalid/ordex.git/internal/base/pacing"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/wait"
-	"ordex.invalid/ordex.git/internal/replication"
-	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
 
-var errLacksSpace = errors.New("every quorum of the group has a disk at its reserve")
+var errQuorumAtDiskReserve = errors.New("every quorum of the group has a disk at its reserve")
 
 // checkSpace refuses a file that would use the reserve (I24).
 func (s *server) checkSpace(byteCount int64) error {
@@ -84,23 +83,23 @@ const deletionCostFactor = 4
 // getSpaceUse classifies the packed writes of a prepare.
 func getSpaceUse(writes []byte) spaceUse {
 	for write, rest, err := storepb.NextWrite(writes); err == nil; write, rest, err = storepb.NextWrite(rest) {
-		if write.Kind.HasValue() {
+		if write.Kind.HasValue() || write.Kind == storepb.LockEscrow {
 			return addsData
 		}
 	}
 	return deletesOrLocks
 }
 
-// admitRate reports whether the free space of replica's group allows a request of sizeBytes now.
-func (s *server) admitRate(replica *replication.Replica, use spaceUse, sizeBytes int) bool {
+// admitRate reports whether the free space of group allows a request of sizeBytes now.
+func (s *server) admitRate(group groupCapacity, use spaceUse, sizeBytes int) bool {
 	if use == deletesOrLocks {
 		sizeBytes *= deletionCostFactor
 	}
-	return s.limiter.TryAdmit(time.Now(), replica.GetHeadroomBytes(), sizeBytes)
+	return s.limiter.TryAdmit(time.Now(), group.GetHeadroomBytes(), sizeBytes)
 }
 
 // estimateGroupBytes returns what a copy of group takes on disk.
-func (s *server) estimateGroupBytes(group *mvcc.Group, pacer *disk.TaskPacer) uint64 {
+func (s *server) estimateGroupBytes(group *mvcc.Group, pacer *pacing.Task) uint64 {
 	sizeBytes := s.db.EstimateGroupBytes(group.ID())
 	view := group.AcquireView()
 	defer view.Release()

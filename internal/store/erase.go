@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,10 +27,15 @@ func (s *server) handleErase(ctx context.Context, request *storepb.EraseRequest)
 		}
 	}
 	for _, reference := range request.Groups {
-		err := s.waitApplied(ctx, reference.GroupId, replication.Position{Term: reference.RequiredTerm, Index: reference.RequiredIndex})
+		err := limitEraseWait(ctx, "the replica to catch up", func(ctx context.Context) error {
+			return s.waitApplied(ctx, reference.GroupId, replication.Position{Term: reference.RequiredTerm, Index: reference.RequiredIndex})
+		})
 		if err == nil {
 			group := s.engine.GetGroup(reference.GroupId)
 			err = merger.Erase(ctx, s.engine, group, s.config.Merger, reference.Timestamp, request)
+			if err == nil {
+				err = waitForTruncation(ctx, group, reference.Timestamp)
+			}
 			if err == nil {
 				reply.IndexIds, err = merger.AppendIndexIDs(reply.IndexIds, group)
 			}
@@ -39,15 +45,37 @@ func (s *server) handleErase(ctx context.Context, request *storepb.EraseRequest)
 		}
 	}
 	// PurgeLog also waits for the removal of a replica that has stopped.
-	err := s.host.PurgeLog(ctx)
+	if err := limitEraseWait(ctx, "followers to catch up, so that the log can be truncated", s.host.PurgeLog); err != nil {
+		return nil, err
+	}
 	unlisted := s.omitListed(s.files.ListChecksums())
-	err = errors.Join(err, s.bulk.RemoveEndedJobs(ctx), s.engine.ReleaseUnlisted(), s.db.Purge(ctx))
+	if err := errors.Join(limitEraseWait(ctx, "meta's list of jobs", s.bulk.RemoveEndedJobs), s.engine.ReleaseUnlisted()); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(s.db.Purge(ctx), s.reloader.DeleteSavedKeys()); err != nil {
+		return nil, err
+	}
+	return reply, limitEraseWait(ctx, "a scan or a copy to release replaced files", func(ctx context.Context) error { return s.removeFiles(ctx, unlisted) })
+}
+
+// limitEraseWait runs await under merger.EraseWaitTimeout.
+func limitEraseWait(ctx context.Context, condition string, await func(context.Context) error) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, merger.EraseWaitTimeout, fmt.Errorf("waited %s for %s", merger.EraseWaitTimeout, condition))
+	defer cancel()
+	if err := await(ctx); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
+}
+
+// removeFiles returns once each of unlisted is removed or listed again.
+func (s *server) removeFiles(ctx context.Context, unlisted []segment.Checksum) (err error) {
 	for err == nil && s.files.EndGrace(unlisted) > 0 {
 		err = errors.Join(s.files.RemoveUnreferenced(time.Now()), wait.Sleep(ctx, erasePollInterval))
 		unlisted = s.omitListed(unlisted)
 	}
 	// This call waits for a removal that another goroutine has begun.
-	return reply, errors.Join(err, s.files.RemoveUnreferenced(time.Now()))
+	return errors.Join(err, s.files.RemoveUnreferenced(time.Now()))
 }
 
 func (s *server) omitListed(checksums []segment.Checksum) []segment.Checksum {

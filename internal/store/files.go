@@ -27,9 +27,10 @@ const (
 // newCopier connects the store's files to its node.
 func (s *server) newCopier() *files.Copier {
 	return &files.Copier{
-		Directory: s.files, Node: s.node, Pace: s.db.PaceCopy,
+		Directory: s.files, Node: s.node, Pace: s.db.Pacing.WaitForCopy,
 		WaitForReplicaCopy: func(ctx context.Context, byteCount int) error { return s.host.WaitForCopyRate(ctx, byteCount) },
 		CheckSpace:         s.checkSpace,
+		RecordCopy:         s.reloader.RecordCopy,
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
@@ -44,6 +45,9 @@ func (s *server) runHeartbeats(ctx context.Context) error {
 		} else if err := s.checkMembership(ctx, reply); err != nil {
 			return err
 		} else {
+			s.followClusterVersion()
+			s.clusterRowLimits.Store(reply.RowLimits)
+			s.captureSettings.Store(reply.Capture)
 			s.host.FollowInstructions(reply.Instructions)
 			s.host.SetBypassed(reply.IsBypassed)
 			s.superviseBulkCalls(bypass.recordReply(reply.IsBypassed, s.host.IsStalled()))
@@ -61,6 +65,12 @@ func (s *server) runHeartbeats(ctx context.Context) error {
 		case <-s.host.ReportNeeded():
 			time.Sleep(minHeartbeatGap)
 		}
+	}
+}
+
+func (s *server) followClusterVersion() {
+	if s.node.GetClusterVersion() >= version.Sale {
+		s.db.EnableChunks()
 	}
 }
 
@@ -94,7 +104,14 @@ func (s *server) sendHeartbeat(ctx context.Context, sizes map[uint32]groupSize) 
 		HasSlowDisk:        s.host.HasSlowDisk(),
 		IsStalled:          s.host.IsStalled() || s.host.IsDataBlocked(),
 	}
-	pacer := s.db.NewTaskPacer()
+	if s.node.GetClusterVersion() >= version.Sale {
+		request.RowLimits = s.measureRowLimits()
+		// Simulated stores share one process.
+		if s.config.Network == nil {
+			request.Load.CpuUtilization = s.cpu.MeasureUtilization()
+		}
+	}
+	pacer := s.db.Pacing.NewUrgentTask()
 	for _, group := range s.listLedGroups() {
 		size := sizes[group.ID()]
 		if time.Since(size.measuredAt) >= sizeRefreshInterval {
@@ -122,8 +139,9 @@ func buildGroupReport(group *mvcc.Group) *metapb.GroupReport {
 		OldestIntentSnapshot: math.MaxUint64,
 		GcWatermark:          group.GetGCWatermark(),
 	}
+	report.Capture, report.ChangeLogBytes = group.DescribeChangeLog(applied.Index)
 	for _, transaction := range transactions {
-		report.OldestIntentSnapshot = min(report.OldestIntentSnapshot, transaction.Record.Snapshot)
+		report.OldestIntentSnapshot = min(report.OldestIntentSnapshot, transaction.GetUncommittedThrough())
 	}
 	return report
 }

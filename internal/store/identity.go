@@ -6,12 +6,13 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
-	"github.com/google/renameio/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ordex.invalid/ordex.git/internal/base/filesync"
 )
 
 const (
@@ -43,22 +44,22 @@ func (i identity) String() string {
 
 // loadIdentity returns the identity of directory, or a new one if it is unused, and saves every copy of it.
 // It refuses a log, and if hasData a database, that another store wrote.
-func loadIdentity(directory string, hasData bool) (identity, error) {
-	loaded, err := readIdentity(directory)
+func loadIdentity(fileSystem vfs.FS, directory string, hasData bool) (identity, error) {
+	loaded, err := readIdentity(fileSystem, directory)
 	if err != nil {
 		return identity{}, err
 	}
-	logFiles, err := os.ReadDir(filepath.Join(directory, logDirectory))
+	logFiles, err := fileSystem.List(filepath.Join(directory, logDirectory))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return identity{}, err
 	}
 	if hasData {
-		if err := loaded.checkOwnership(directory, databaseDirectory); err != nil {
+		if err := loaded.checkOwnership(fileSystem, directory, databaseDirectory); err != nil {
 			return identity{}, err
 		}
 	}
-	if slices.ContainsFunc(logFiles, func(file fs.DirEntry) bool { return strings.HasSuffix(file.Name(), ".log") }) {
-		if err := loaded.checkOwnership(directory, logDirectory); err != nil {
+	if slices.ContainsFunc(logFiles, func(name string) bool { return strings.HasSuffix(name, ".log") }) {
+		if err := loaded.checkOwnership(fileSystem, directory, logDirectory); err != nil {
 			return identity{}, err
 		}
 	}
@@ -66,13 +67,13 @@ func loadIdentity(directory string, hasData bool) (identity, error) {
 		loaded.DiskID = rand.Uint64() | 1
 	}
 	loaded.FormatVersion = directoryFormatVersion
-	return loaded, loaded.save(directory)
+	return loaded, loaded.save(fileSystem, directory)
 }
 
 // checkOwnership fails unless i, the identity of directory, wrote the contents of its subdirectory name.
-func (i identity) checkOwnership(directory, name string) error {
+func (i identity) checkOwnership(fileSystem vfs.FS, directory, name string) error {
 	subdirectory := filepath.Join(directory, name)
-	owner, err := readIdentity(subdirectory)
+	owner, err := readIdentity(fileSystem, subdirectory)
 	switch {
 	case err != nil:
 		return err
@@ -88,9 +89,9 @@ func (i identity) checkOwnership(directory, name string) error {
 }
 
 // readIdentity returns the zero value if directory has no identityFile.
-func readIdentity(directory string) (identity, error) {
+func readIdentity(fileSystem vfs.FS, directory string) (identity, error) {
 	path := filepath.Join(directory, identityFile)
-	text, err := os.ReadFile(path)
+	text, err := filesync.ReadFile(fileSystem, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return identity{}, nil
 	}
@@ -108,9 +109,9 @@ func readIdentity(directory string) (identity, error) {
 }
 
 // save writes the top copy last, so that an interrupted upgrade is repeated.
-func (i identity) save(directory string) error {
+func (i identity) save(fileSystem vfs.FS, directory string) error {
 	for _, name := range []string{databaseDirectory, logDirectory, "."} {
-		if err := i.saveCopy(filepath.Join(directory, name)); err != nil {
+		if err := i.saveCopy(fileSystem, filepath.Join(directory, name)); err != nil {
 			return err
 		}
 	}
@@ -118,24 +119,17 @@ func (i identity) save(directory string) error {
 }
 
 // saveCopy writes nothing if the copy is current, so that a store can start on a full disk.
-func (i identity) saveCopy(directory string) error {
-	if saved, err := readIdentity(directory); err == nil && saved == i {
+func (i identity) saveCopy(fileSystem vfs.FS, directory string) error {
+	if saved, err := readIdentity(fileSystem, directory); err == nil && saved == i {
 		return nil
 	}
 	text, err := json.MarshalIndent(i, "", "  ")
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(filepath.Join(directory, identityFile), append(text, '\n'), 0o600, renameio.WithTempDir(directory)); err != nil {
-		return err
-	}
-	// The rename is durable only once the directory is.
-	file, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	path := filepath.Join(directory, identityFile)
+	return filesync.ReplaceFile(fileSystem, path, path+".tmp", append(text, '\n'))
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/store/disk"
@@ -25,9 +26,9 @@ func createUsedDirectory(t *testing.T, owner identity) string {
 	require.NoError(t, os.Mkdir(filepath.Join(directory, logDirectory), 0o700))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, logDirectory, "0000000001.log"), nil, 0o600))
 	if owner.FormatVersion == singleIdentityVersion {
-		require.NoError(t, owner.saveCopy(directory))
+		require.NoError(t, owner.saveCopy(vfs.Default, directory))
 	} else {
-		require.NoError(t, owner.save(directory))
+		require.NoError(t, owner.save(vfs.Default, directory))
 	}
 	return directory
 }
@@ -76,12 +77,12 @@ func TestVersion1DirectoryGetsIdentityCopies(t *testing.T) {
 	directory := createUsedDirectory(t, expected)
 	expected.FormatVersion = directoryFormatVersion
 	// An earlier attempt was interrupted after its first copy.
-	require.NoError(t, expected.saveCopy(filepath.Join(directory, databaseDirectory)))
-	loaded, err := loadIdentity(directory, true)
+	require.NoError(t, expected.saveCopy(vfs.Default, filepath.Join(directory, databaseDirectory)))
+	loaded, err := loadIdentity(vfs.Default, directory, true)
 	require.NoError(t, err)
 	require.Equal(t, expected, loaded)
 	for _, name := range []string{".", databaseDirectory, logDirectory} {
-		saved, err := readIdentity(filepath.Join(directory, name))
+		saved, err := readIdentity(vfs.Default, filepath.Join(directory, name))
 		require.NoError(t, err)
 		require.Equal(t, expected, saved)
 	}
@@ -89,14 +90,14 @@ func TestVersion1DirectoryGetsIdentityCopies(t *testing.T) {
 
 func TestIdentityIsStableAndVersioned(t *testing.T) {
 	directory := t.TempDir()
-	created, err := loadIdentity(directory, false)
+	created, err := loadIdentity(vfs.Default, directory, false)
 	require.NoError(t, err)
-	loaded, err := loadIdentity(directory, false)
+	loaded, err := loadIdentity(vfs.Default, directory, false)
 	require.NoError(t, err)
 	require.Equal(t, created, loaded)
 
 	loaded.FormatVersion++
-	require.NoError(t, loaded.save(directory))
-	_, err = loadIdentity(directory, false)
+	require.NoError(t, loaded.save(vfs.Default, directory))
+	_, err = loadIdentity(vfs.Default, directory, false)
 	require.ErrorContains(t, err, "format version 3")
 }

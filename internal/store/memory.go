@@ -16,6 +16,8 @@ import (
 
 const (
 	minMemoryLimitBytes = 128 << 20
+	// Beside baseBytes for the binary, Pebble and the runtime, the network, the log and one widerows step each hold several copies of a row.
+	baseBytes, limitBytesPerRowByte = 64 << 20, 24
 	// Below smallLimitBytes, the page cache is too small to make space for both a burst of the heap and further memtables.
 	smallLimitBytes = 192 << 20
 	// defaultLimitPercent of the machine's memory leaves the rest for the kernel's sockets and file buffers.
@@ -28,8 +30,12 @@ const (
 	// The block cache gets a quarter of the caches up to fullBlockCacheBytes, which holds the whole
 	// delta, or an eighth if that is more.
 	fullBlockCacheBytes = 256 << 20
+	// maxVersionCacheBytes holds a million narrow rows.
+	maxVersionCacheBytes = 128 << 20
 	// A collection holds an only core for milliseconds, so the heap uses its share to make them rare.
 	heapGrowthPercent = 300
+	// A large write allocates about 100 MB a second. With minGarbageBytes, that causes a few collections, and not thirty.
+	minGarbageBytes = 16 << 20
 )
 
 // memoryPlan divides --memory-limit. Every part is touched only as it fills.
@@ -38,7 +44,11 @@ type memoryPlan struct {
 	// heapBytes is for intents, the log, the indexes of files, requests and garbage.
 	heapBytes int64
 	// Pebble's memtables come on top of blockCacheBytes.
-	blockCacheBytes, pageCacheBytes, rowCacheBytes int64
+	blockCacheBytes int64
+	// versionCacheBytes is for the newest versions of the keys that transactions lock.
+	versionCacheBytes int64
+	// The page cache and the row cache share segmentCacheBytes.
+	segmentCacheBytes, maxRowCacheBytes int64
 }
 
 func planMemory(config *Config, machineBytes int64) memoryPlan {
@@ -56,9 +66,9 @@ func planMemory(config *Config, machineBytes int64) memoryPlan {
 		slog.Info("--cache-size is reduced to fit --memory-limit", "size", humanize.IBytes(uint64(cacheBytes)))
 	}
 	plan.blockCacheBytes = getBlockCacheBytes(cacheBytes)
-	segmentBytes := cacheBytes - plan.blockCacheBytes
-	plan.rowCacheBytes = segmentBytes / 100 * int64(config.RowCachePercent)
-	plan.pageCacheBytes = segmentBytes - plan.rowCacheBytes
+	plan.versionCacheBytes = min(plan.blockCacheBytes/8, maxVersionCacheBytes)
+	plan.segmentCacheBytes = cacheBytes - plan.blockCacheBytes - plan.versionCacheBytes
+	plan.maxRowCacheBytes = plan.segmentCacheBytes / 100 * int64(config.RowCachePercent)
 	return plan
 }
 
@@ -70,6 +80,14 @@ func (m memoryPlan) getReadBufferBytes() int64 { return m.heapBytes / 3 }
 
 func (m memoryPlan) getWriteBufferBytes() int64 { return m.heapBytes / 8 }
 
+// getMaxRowBytes returns the size of the widest row that fits the limit. For 160 MiB, that is encoding.MaxValueBytes.
+func (m memoryPlan) getMaxRowBytes() int64 { return (m.limitBytes - baseBytes) / limitBytesPerRowByte }
+
+// getRequiredLimitBytes is the inverse of getMaxRowBytes.
+func getRequiredLimitBytes(rowBytes int64) int64 { return baseBytes + rowBytes*limitBytesPerRowByte }
+
+func (m memoryPlan) getLogBufferBytes() int { return int(m.heapBytes / 8) }
+
 func (m memoryPlan) getIntentBytes() int64 { return m.heapBytes / 4 }
 
 // getRuntimeBytes leaves a part of the heap's share for the blocks that cursors pin outside Pebble's cache,
@@ -78,9 +96,18 @@ func (m memoryPlan) getRuntimeBytes() int64 {
 	return m.heapBytes - min(m.heapBytes/6, maxHeapSlackBytes)
 }
 
+// requestHugePages precedes the large allocations. It covers at most half of the heap's share, and nothing of a small limit, since
+// huge pages can keep memory resident that the runtime has released.
+func (m memoryPlan) requestHugePages() {
+	const maxHugeHeapBytes = 256 << 20
+	if m.limitBytes >= smallLimitBytes {
+		machine.RequestHugeHeap(int(min(m.getRuntimeBytes()/2, maxHugeHeapBytes)))
+	}
+}
+
 // limitHeap makes the garbage collector keep the heap within its share until ctx ends. If the live
 // objects alone come close to that, it raises the limit, since collecting without pause would free nothing.
-func (m memoryPlan) limitHeap(ctx context.Context, isPageCacheMinimal *atomic.Bool) {
+func (m memoryPlan) limitHeap(ctx context.Context, isCacheMinimal *atomic.Bool) {
 	limitBytes := m.getRuntimeBytes()
 	previousLimitBytes := debug.SetMemoryLimit(limitBytes)
 	defer debug.SetMemoryLimit(previousLimitBytes)
@@ -93,7 +120,7 @@ func (m memoryPlan) limitHeap(ctx context.Context, isPageCacheMinimal *atomic.Bo
 		case <-ctx.Done():
 			return
 		case <-collections:
-			debug.SetMemoryLimit(m.chooseRuntimeLimit(readRuntimeUsage(), machine.GetResidentBytes(), isPageCacheMinimal.Load()))
+			debug.SetMemoryLimit(m.chooseRuntimeLimit(readRuntimeUsage(), machine.GetResidentBytes(), isCacheMinimal.Load()))
 		}
 	}
 }
@@ -112,11 +139,11 @@ func readRuntimeUsage() runtimeUsage {
 	return runtimeUsage{liveBytes: getBytes(0), overheadBytes: residentBytes - getBytes(3) - getBytes(4), residentBytes: residentBytes}
 }
 
-// chooseRuntimeLimit permits half as much garbage as there are live objects. Once the page cache cannot make space for that,
+// chooseRuntimeLimit permits half as much garbage as there are live objects, and minGarbageBytes. Once the page cache cannot make space for that,
 // it permits only what the process has left, and at least an eighth.
-func (m memoryPlan) chooseRuntimeLimit(usage runtimeUsage, processBytes int64, isPageCacheMinimal bool) int64 {
-	limitBytes := usage.liveBytes * 3 / 2
-	if isPageCacheMinimal {
+func (m memoryPlan) chooseRuntimeLimit(usage runtimeUsage, processBytes int64, isCacheMinimal bool) int64 {
+	limitBytes := max(usage.liveBytes*3/2, usage.liveBytes+usage.overheadBytes+min(minGarbageBytes, m.limitBytes/8))
+	if isCacheMinimal {
 		availableBytes := m.limitBytes - (processBytes - usage.residentBytes) - minHeadroomBytes - capacityStepBytes/2
 		limitBytes = min(limitBytes, max(availableBytes, usage.liveBytes*9/8+usage.overheadBytes))
 	}

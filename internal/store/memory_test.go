@@ -9,7 +9,7 @@ import (
 )
 
 func (m memoryPlan) getCacheBytes() int64 {
-	return m.blockCacheBytes + m.pageCacheBytes + m.rowCacheBytes
+	return m.blockCacheBytes + m.versionCacheBytes + m.segmentCacheBytes
 }
 
 func TestMemoryPlanStaysWithinLimit(t *testing.T) {
@@ -19,7 +19,7 @@ func TestMemoryPlanStaysWithinLimit(t *testing.T) {
 			totalBytes := unmanagedBytes + plan.heapBytes + plan.getCacheBytes() + disk.GetMemtableReserve(plan.blockCacheBytes)
 			require.LessOrEqual(t, totalBytes, limitBytes)
 			require.Greater(t, totalBytes, limitBytes*8/10)
-			require.Positive(t, plan.pageCacheBytes)
+			require.Positive(t, plan.segmentCacheBytes-plan.maxRowCacheBytes)
 		}
 	}
 }
@@ -41,6 +41,7 @@ func TestGarbageGetsOnlyTheMemoryThatIsLeft(t *testing.T) {
 	require.EqualValues(t, 180*mebibyte, plan.chooseRuntimeLimit(usage, 230*mebibyte, false))
 	require.EqualValues(t, 156*mebibyte, plan.chooseRuntimeLimit(usage, 230*mebibyte, true))
 	require.EqualValues(t, 145*mebibyte, plan.chooseRuntimeLimit(usage, 300*mebibyte, true))
+	require.EqualValues(t, 76*mebibyte, plan.chooseRuntimeLimit(runtimeUsage{liveBytes: 40 * mebibyte, overheadBytes: 20 * mebibyte}, 200*mebibyte, false))
 	require.Equal(t, plan.getRuntimeBytes(), plan.chooseRuntimeLimit(runtimeUsage{liveBytes: mebibyte}, 300*mebibyte, true))
 }
 

@@ -24,7 +24,7 @@ func newDescription(name, help string) *prometheus.Desc {
 }
 
 var (
-	rowCacheBytes     = newDescription("row_cache_bytes", "Size of the records in the row cache.")
+	rowCacheBytes     = newDescription("row_cache_bytes", "Size of the row cache, with its index.")
 	pageCacheBytes    = newDescription("page_cache_bytes", "Size of the pages in the page cache.")
 	diskBytes         = newDescription("disk_bytes", "Size of the segment files and the delta, without the Raft log.")
 	segmentFiles      = newDescription("segment_files", "Segment files, each of which is kept open.")
@@ -32,6 +32,8 @@ var (
 	expiringFiles     = newDescription("expiring_segment_files", "Unused segment files that are deleted within a minute.")
 	readAmplification = newDescription("read_amplification", "Sorted runs that a read may have to search.")
 	compactionDebt    = newDescription("compaction_debt_bytes", "Bytes that compactions still have to rewrite.")
+	bulkShare         = newDescription("bulk_share_cores", "Time per second that bulk work may take.")
+	blockCacheBytes   = newDescription("block_cache_bytes", "Size of the blocks in the block cache.")
 	blockCacheHits    = newDescription("block_cache_hits_total", "Block reads that the block cache served.")
 	blockCacheMisses  = newDescription("block_cache_misses_total", "Block reads that went to the file system.")
 )
@@ -51,6 +53,8 @@ func registerStorageMetrics(db *disk.DB, engine *mvcc.Engine, directory *files.D
 		output <- prometheus.MustNewConstMetric(expiringFiles, prometheus.GaugeValue, float64(segments.ExpiringCount))
 		output <- prometheus.MustNewConstMetric(readAmplification, prometheus.GaugeValue, float64(metrics.ReadAmp()))
 		output <- prometheus.MustNewConstMetric(compactionDebt, prometheus.GaugeValue, float64(metrics.Compact.EstimatedDebt))
+		output <- prometheus.MustNewConstMetric(bulkShare, prometheus.GaugeValue, db.Pacing.GetStatus().Share)
+		output <- prometheus.MustNewConstMetric(blockCacheBytes, prometheus.GaugeValue, float64(metrics.BlockCache.Size))
 		output <- prometheus.MustNewConstMetric(blockCacheHits, prometheus.CounterValue, float64(metrics.BlockCache.Hits))
 		output <- prometheus.MustNewConstMetric(blockCacheMisses, prometheus.CounterValue, float64(metrics.BlockCache.Misses))
 	})

@@ -16,6 +16,7 @@ func (s *server) newReadService() (*reads.Service, error) {
 		Storage:     reads.Storage{Source: s.engine, DB: s.db, Caches: s.caches},
 		Waiter:      readWaiter{s},
 		BufferBytes: s.memory.getReadBufferBytes(),
+		WideRows:    s.engine.WideRows,
 		CoreCount:   machine.GetCoreCount(),
 	})
 }

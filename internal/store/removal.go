@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
@@ -57,8 +56,8 @@ func (s *server) closeDatabase(cause error) error {
 	groupIDs := s.db.ListGroups()
 	err = errors.Join(err, s.db.Close())
 	if err == nil && len(groupIDs) == 0 {
-		directory := s.config.DataDirectory
-		err = errors.Join(os.RemoveAll(filepath.Join(directory, logDirectory)), os.RemoveAll(filepath.Join(directory, databaseDirectory)))
+		fileSystem, directory := s.config.getFileSystem(), s.config.DataDirectory
+		err = errors.Join(fileSystem.RemoveAll(filepath.Join(directory, logDirectory)), fileSystem.RemoveAll(filepath.Join(directory, databaseDirectory)))
 	}
 	return errors.Join(cause, err)
 }

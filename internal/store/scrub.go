@@ -30,7 +30,7 @@ func (s *server) runScrubs(ctx context.Context) {
 	interval := max(cmp.Or(s.config.ScrubInterval, defaultScrubInterval), time.Second)
 	for ctx.Err() == nil {
 		start, readBytes := time.Now(), 0.0
-		totalBytes := float64(s.files.GetUsage().DiskBytes + s.db.GetMetrics().Total().TablesSize + 1)
+		totalBytes := float64(s.files.GetDiskBytes() + s.db.GetMetrics().Total().TablesSize + 1)
 		_, err := s.scrub(func(byteCount int) error {
 			readBytes += float64(byteCount)
 			if pause := time.Duration(min(readBytes/totalBytes, 1)*float64(interval)) - time.Since(start); pause >= minScrubPause {
@@ -46,7 +46,7 @@ func (s *server) runScrubs(ctx context.Context) {
 }
 
 func (s *server) pauseScrub(ctx context.Context) error {
-	s.db.PauseBackgroundWork()
+	s.db.Pacing.PauseIfDue()
 	return ctx.Err()
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metaclient"
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/transport"
@@ -24,8 +25,11 @@ import (
 	"ordex.invalid/ordex.git/internal/store/bulk"
 	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/files"
+	"ordex.invalid/ordex.git/internal/store/locktable"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
 	"ordex.invalid/ordex.git/internal/store/reads"
+	"ordex.invalid/ordex.git/internal/store/rowcache"
+	"ordex.invalid/ordex.git/internal/store/widerows"
 )
 
 const (
@@ -36,28 +40,38 @@ const (
 
 // server holds the parts of a running store.
 type server struct {
-	config   Config
-	memory   memoryPlan
-	caches   reads.Caches
-	reads    *reads.Service
-	identity identity
-	node     *transport.Node
-	meta     *metaclient.Client
-	db       *disk.DB
-	files    *files.Directory
-	bulk     *bulk.Service
-	copier   *files.Copier
-	engine   *mvcc.Engine
-	statuses *statusFetcher
-	host     *replication.Host
-	space    *diskspace.Monitor
-	limiter  diskspace.Limiter
+	config     Config
+	memory     memoryPlan
+	caches     reads.Caches
+	reads      *reads.Service
+	reloader   *reads.Reloader
+	identity   identity
+	node       *transport.Node
+	meta       *metaclient.Client
+	db         *disk.DB
+	files      *files.Directory
+	bulk       *bulk.Service
+	copier     *files.Copier
+	engine     *mvcc.Engine
+	statuses   *statusFetcher
+	host       *replication.Host
+	space      *diskspace.Monitor
+	limiter    diskspace.Limiter
+	lockTables lockTables
+	cpu        machine.CPUMeter
 	// waitingWriteBytes is the size of the write requests that wait before they are logged.
 	waitingWriteBytes atomic.Int64
 	// bulkWindows has a *bulkWindow by bulkWindowKey.
 	bulkWindows sync.Map
 	// isMemoryScarce means that the process is near its limit, although the page cache has shrunk.
-	isMemoryScarce, isPageCacheMinimal atomic.Bool
+	isMemoryScarce, isCacheMinimal atomic.Bool
+	capacity                       cacheCapacity
+	// initialCapacityBytes keeps the row limit steady. The measured capacity omits preallocated space and deleted open files.
+	initialCapacityBytes uint64
+	// clusterRowLimits is from the last reply of meta.
+	clusterRowLimits atomic.Pointer[metapb.RowLimits]
+	// captureSettings is from the last reply of meta.
+	captureSettings atomic.Pointer[storepb.CaptureSettings]
 	// spaceTimedOutAt is when a write last waited for disk space in vain.
 	spaceTimedOutAt atomic.Pointer[time.Time]
 	// erasedTimestamp is the highest timestamp at which dropped columns were to be erased. Even idle groups log it as their watermark.
@@ -79,11 +93,12 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := s.releaseBallast(); err != nil {
 		return err
 	}
+	s.initialCapacityBytes = s.space.Get().CapacityBytes
 	s.config.Merger.ScaleToDisk(s.space.Get())
 	// Opening the database also locks the directory against a second process.
 	s.db, err = disk.Open(disk.Config{
 		Directory: filepath.Join(config.DataDirectory, databaseDirectory), CacheBytes: s.memory.blockCacheBytes,
-		Space: s.space, BoundsMemtables: s.memory.limitBytes < smallLimitBytes,
+		Space: s.space, BoundsMemtables: s.memory.limitBytes < smallLimitBytes, FS: config.FileSystem,
 	})
 	if err != nil {
 		return err
@@ -94,9 +109,10 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer cancel()
 	// Simulated stores share one process, whose collections happen outside their clock.
 	if config.Network == nil {
-		go s.memory.limitHeap(ctx, &s.isPageCacheMinimal)
+		s.memory.requestHugePages()
+		go s.memory.limitHeap(ctx, &s.isCacheMinimal)
 	}
-	walkPacer := s.db.NewTaskPacer()
+	walkPacer := s.db.Pacing.NewUrgentTask()
 	go s.space.Run(ctx, walkPacer.PauseIfDue)
 	go s.runBallastUpdates(ctx)
 	go func() { result <- s.closeDatabase(s.serve(ctx)) }()
@@ -109,17 +125,18 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func (s *server) serve(ctx context.Context) (err error) {
-	s.caches, err = reads.OpenCaches(s.memory.pageCacheBytes, s.memory.rowCacheBytes)
+	s.caches, err = reads.OpenCaches(s.memory.segmentCacheBytes-s.memory.maxRowCacheBytes, s.memory.maxRowCacheBytes)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.caches.Close()) }()
+	s.capacity.sizeBytes = s.memory.segmentCacheBytes
 	// The identity is checked before anything changes the stored data.
-	s.identity, err = loadIdentity(s.config.DataDirectory, len(s.db.ListGroups()) > 0)
+	s.identity, err = loadIdentity(s.config.getFileSystem(), s.config.DataDirectory, len(s.db.ListGroups()) > 0)
 	if err != nil {
 		return err
 	}
-	s.files, err = files.Open(nil, filepath.Join(s.config.DataDirectory, databaseDirectory, segmentDirectory))
+	s.files, err = files.Open(s.config.FileSystem, filepath.Join(s.config.DataDirectory, databaseDirectory, segmentDirectory))
 	if err != nil {
 		return err
 	}
@@ -129,38 +146,67 @@ func (s *server) serve(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	s.engine.NewestVersions, err = rowcache.New(s.memory.versionCacheBytes)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.engine.NewestVersions.Close()) }()
+	s.engine.NewestVersions.SetCapacity(1)
+	s.engine.RefreshCache = s.caches.RefreshRows
 	s.engine.IntentMemory.MaxFilterBytes = s.memory.getIntentBytes() / 2
+	// Simulated stores share one process.
+	if s.config.Network == nil {
+		s.engine.WideRows = widerows.NewBudget(s.memory.getMaxRowBytes(), s.freeMemoryForRow)
+	}
 	s.reads, err = s.newReadService()
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.reads.Close()) }()
+	// This follows the closing of the node, so that no request waits for it.
+	isStoppedCleanly := false
+	defer func() {
+		if isStoppedCleanly {
+			s.saveCachedKeys(context.WithoutCancel(ctx))
+		}
+	}()
 	s.node, err = transport.NewNode(s.config.Config)
 	if err != nil {
 		return err
 	}
 	defer s.tasks.Wait()
+	s.meta = metaclient.New(s.node)
+	defer s.meta.Close()
+	// The node closes first: callers repeat a call whose connection is lost, but not one that answers with metaclient.ErrClosed.
 	defer s.node.Close()
 	if err := s.node.Listen(); err != nil {
 		return err
 	}
-	s.meta = metaclient.New(s.node)
-	defer s.meta.Close()
 	if err := s.register(ctx); err != nil {
 		if ctx.Err() != nil {
 			return nil
 		}
 		return err
 	}
-	s.copier, s.statuses = s.newCopier(), &statusFetcher{meta: s.meta, engine: s.engine}
+	if err := s.checkStoredRows(); err != nil {
+		return err
+	}
+	s.reloader = s.newReloader()
+	s.followClusterVersion()
+	s.copier, s.statuses = s.newCopier(), &statusFetcher{meta: s.meta, engine: s.engine, waitApplied: s.waitApplied}
+	s.lockTables.byGroup, s.lockTables.memory.LimitBytes = map[uint32]*locktable.Table{}, s.memory.getIntentBytes()/4
 	s.host, err = replication.OpenStoreHost(replication.Config{
 		Directory:        filepath.Join(s.config.DataDirectory, logDirectory),
 		Transport:        s.node,
 		Files:            logFiles{s},
 		GetDiskUsage:     s.getUsageForWrites,
 		GetMemoryPercent: s.getIntentMemoryPercent,
+		IsCongested:      func() bool { return s.db.Pacing.GetStatus().IsCongested },
+		BufferBytes:      s.memory.getLogBufferBytes(),
 		Settings:         s.config.Replication,
+		PaceSnapshot:     func(ctx context.Context, byteCount int) error { return s.db.Pacing.WaitForCopy(ctx, byteCount, true) },
 		GetRoundInterval: s.getRoundInterval,
+		PrepareTransfer:  s.prepareTransfer,
 		Self:             replication.Node{ID: s.identity.StoreID, Address: s.node.Address()},
 	}, func(groupID uint32) (replication.StateMachine, error) { return s.engine.OpenGroup(groupID) })
 	if err != nil {
@@ -169,6 +215,7 @@ func (s *server) serve(ctx context.Context) (err error) {
 	s.reads.Register(s.node)
 	s.registerWriteHandlers(ctx)
 	s.registerTransferHandlers()
+	s.registerRecoveryHandlers()
 	s.copier.RegisterHandlers()
 	defer s.serveBulkJobs(ctx)()
 	s.node.Serve()
@@ -182,6 +229,7 @@ func (s *server) serve(ctx context.Context) (err error) {
 	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	defer cancel()
 	s.host.Drain(drainContext)
+	isStoppedCleanly = err == nil
 	return errors.Join(err, s.host.Close())
 }
 
@@ -192,14 +240,15 @@ func (s *server) register(ctx context.Context) error {
 		s.node.SetClusterID(transport.ClusterID(s.identity.ClusterID))
 	}
 	slog.Info("registering with meta", "meta", s.config.MetaAddresses)
-	reply, err := s.meta.RegisterStore(ctx, &metapb.RegisterStoreRequest{DiskId: s.identity.DiskID, Address: s.node.Address(), Zone: s.config.Zone})
+	reply, err := s.meta.RegisterStore(ctx, &metapb.RegisterStoreRequest{DiskId: s.identity.DiskID, Address: s.node.Address(), Zone: s.config.Zone, StoreId: s.identity.StoreID})
+	s.clusterRowLimits.Store(reply.GetRowLimits())
 	switch {
 	case err != nil:
 		return fmt.Errorf("register with meta: %w", err)
 	case s.identity.StoreID == 0:
 		s.identity.StoreID, s.identity.ClusterID = reply.StoreId, reply.ClusterId
 		s.node.SetClusterID(transport.ClusterID(reply.ClusterId))
-		return s.identity.save(directory)
+		return s.identity.save(s.config.getFileSystem(), directory)
 	case s.identity.StoreID != reply.StoreId || s.identity.ClusterID != reply.ClusterId:
 		return fmt.Errorf("%s belongs to store %d of cluster %x, but meta knows it as store %d of cluster %x",
 			directory, s.identity.StoreID, s.identity.ClusterID, reply.StoreId, reply.ClusterId)

@@ -6,7 +6,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/machine"
 )
 
-// servingRoundInterval holds the fixed cost of rounds to about 5% of a core (journal/fleet-tail.md).
+// servingRoundInterval holds the fixed cost of rounds to about 5% of a core (journal/decisions/fleet-tail.md).
 const servingRoundInterval = 20 * time.Millisecond
 
 // getRoundInterval spaces the rounds of replication while they would compete with queries for an only core.

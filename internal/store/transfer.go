@@ -13,6 +13,8 @@ import (
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/intents"
+	"ordex.invalid/ordex.git/internal/store/locktable"
+	"ordex.invalid/ordex.git/internal/store/merger"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
 	"ordex.invalid/ordex.git/internal/store/reads"
 )
@@ -41,12 +43,14 @@ func (s *server) registerTransferHandlers() {
 	transport.HandleProto(s.node, storepb.MethodImport, s.handleImport)
 	transport.HandleProto(s.node, storepb.MethodAttach, s.handleAttach)
 	transport.HandleProto(s.node, storepb.MethodMeasure, s.handleMeasure)
+	transport.HandleProto(s.node, storepb.MethodReadChanges, s.handleReadChanges)
 	transport.HandleProto(s.node, storepb.MethodScrub, s.handleScrub)
 	transport.HandleProto(s.node, storepb.MethodErase, s.handleErase)
 }
 
 func (s *server) handleImport(ctx context.Context, request *storepb.ImportRequest) (*storepb.Outcome, error) {
-	fetch := &storepb.FetchFilesRequest{Checksums: storepb.ListChecksums(request.Extents), SourceAddresses: []string{request.SourceAddress}}
+	fetch := &storepb.FetchFilesRequest{Checksums: storepb.ListChecksums(request.Extents), SourceAddresses: append(request.PeerAddresses, request.SourceAddress)}
+	request.PeerAddresses = nil
 	return s.proposeWithFiles(ctx, request.Move.GetDestinationGroupId(), mvcc.GetImportKind(request), request, fetch), nil
 }
 
@@ -68,24 +72,17 @@ type transfer struct {
 	reply   *storepb.TransferReply
 	// leaderIndex selects the destination address that last accepted a request.
 	leaderIndex int
-	// sequence is nil until all replicas can check it.
-	sequence *mvcc.ImportSequence
+	sequence    mvcc.ImportSequence
 }
 
 // errRefused ends a transfer whose reply holds the refusal.
 var errRefused = errors.New("a step of the move was refused")
-
-// errHasWholeView ends a transfer whose destination has ignored a request, in favor of a view that may be another.
-var errHasWholeView = errors.New("the destination already has a whole view of the move")
 
 func (s *server) handleTransfer(ctx context.Context, request *storepb.TransferRequest) (*storepb.TransferReply, error) {
 	if request.Move == nil || len(request.DestinationAddresses) == 0 {
 		return nil, errors.New("a transfer needs a move and destination addresses")
 	}
 	t := &transfer{server: s, request: request, reply: &storepb.TransferReply{}}
-	if s.node.GetClusterVersion() >= version.Integrity {
-		t.sequence = &mvcc.ImportSequence{}
-	}
 	if err := t.run(ctx); err != nil && !errors.Is(err, errRefused) {
 		return nil, err
 	}
@@ -94,17 +91,13 @@ func (s *server) handleTransfer(ctx context.Context, request *storepb.TransferRe
 
 func (t *transfer) run(ctx context.Context) error {
 	move := t.request.Move
+	if err := t.prepareAutomaticMove(ctx); err != nil {
+		return err
+	}
 	if err := t.proposeStep(ctx, mvcc.CommandBeginExport); err != nil {
 		return err
 	}
 	t.group = t.server.engine.GetGroup(move.SourceGroupId)
-	isLongRunning := func(owner *intents.Transaction) bool { return time.Since(owner.FirstSeen) >= longTransactionAge }
-	// An owner that an error hides still blocks the freeze.
-	owners, _ := t.group.FindOwners(move.Spans)
-	if !t.request.AbortUndecided && slices.ContainsFunc(owners, isLongRunning) {
-		t.reply.Source = &storepb.Outcome{Code: storepb.Code_CODE_BLOCKED, Message: "a long transaction has intents in the spans"}
-		return errRefused
-	}
 	send := func(request *storepb.ImportRequest) error { return t.sendImport(ctx, request) }
 	if err := t.group.Export(ctx, move, false, send); err != nil {
 		return err
@@ -119,15 +112,54 @@ func (t *transfer) run(ctx context.Context) error {
 	return t.proposeStep(ctx, mvcc.CommandFreeze)
 }
 
+// prepareAutomaticMove refuses spans whose freeze would time out, and settles the others. A store that is not the leader skips both.
+func (t *transfer) prepareAutomaticMove(ctx context.Context) error {
+	s, move := t.server, t.request.Move
+	table, err := s.getLockTable(move.SourceGroupId)
+	group := s.engine.GetGroup(move.SourceGroupId)
+	if isLeader := err == nil && group != nil; !isLeader || t.request.AbortUndecided {
+		return nil
+	}
+	isLongRunning := func(owner *intents.Transaction) bool { return time.Since(owner.FirstSeen) >= longTransactionAge }
+	// An owner that an error hides still blocks the freeze.
+	owners, _ := group.FindOwners(move.Spans)
+	if len(table.ListOwners(longTransactionAge, move.Spans)) > 0 || slices.ContainsFunc(owners, isLongRunning) {
+		t.reply.Source = &storepb.Outcome{Code: storepb.Code_CODE_BLOCKED, Message: "a long transaction has intents in the spans"}
+		return errRefused
+	}
+	for _, span := range move.Spans {
+		_ = merger.SettleSpan(ctx, group, span, s.config.Merger, s.canMerge) // The move copies whatever remains in the delta.
+	}
+	return nil
+}
+
 // proposeStep logs a step at the source, and keeps its outcome in the reply.
 func (t *transfer) proposeStep(ctx context.Context, kind mvcc.CommandKind) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	outcome, err := t.server.propose(ctx, t.request.Move.SourceGroupId, kind, t.request.Move)
+	outcome, err := t.server.proposeMoveStep(ctx, kind, t.request.Move)
 	if err != nil {
 		outcome = buildRedirection(err)
 	}
 	return replaceOutcome(&t.reply.Source, outcome)
+}
+
+// proposeMoveStep makes a freeze wait for the transactions that have locks in the leader's memory, too.
+func (s *server) proposeMoveStep(ctx context.Context, kind mvcc.CommandKind, move *storepb.Move) (*storepb.Outcome, error) {
+	if kind != mvcc.CommandFreeze {
+		return s.propose(ctx, move.SourceGroupId, kind, move)
+	}
+	table, err := s.getLockTable(move.SourceGroupId)
+	if err != nil {
+		return nil, err
+	}
+	endFreeze := table.PrepareFreeze(move)
+	outcome, err := s.propose(ctx, move.SourceGroupId, kind, move)
+	endFreeze(err == nil && outcome.Code == storepb.Code_CODE_OK)
+	if err == nil && outcome.Term != table.GetTerm() {
+		return nil, locktable.ErrUnavailable
+	}
+	return outcome, err
 }
 
 // replaceOutcome stores the next outcome of a group. A change of epoch fails the transfer, since it
@@ -166,6 +198,21 @@ func (t *transfer) freeze(ctx context.Context) error {
 	}
 }
 
+// listPeerAddresses returns the source's responsive followers. The groups of a copyset have one leader, which would otherwise send everything.
+func (t *transfer) listPeerAddresses() (addresses []string) {
+	replica := t.server.host.GetReplica(t.group.ID())
+	if replica == nil || t.server.node.GetClusterVersion() < version.Sale {
+		return nil
+	}
+	_, members := replica.AppendMembers(nil)
+	for _, member := range members {
+		if member.IsResponsive && member.Node.ID != t.server.identity.StoreID {
+			addresses = append(addresses, member.Node.Address)
+		}
+	}
+	return addresses
+}
+
 // sendImport tries the destination's stores in turn until one of them leads the group.
 func (t *transfer) sendImport(ctx context.Context, request *storepb.ImportRequest) error {
 	var copyTimeout time.Duration
@@ -178,10 +225,8 @@ func (t *transfer) sendImport(ctx context.Context, request *storepb.ImportReques
 	}
 	ctx, cancel := context.WithTimeout(ctx, retryTimeout)
 	defer cancel()
-	if t.sequence != nil {
-		t.sequence.Append(request)
-	}
-	request.SourceAddress = t.server.node.Address()
+	t.sequence.Append(request)
+	request.SourceAddress, request.PeerAddresses = t.server.node.Address(), t.listPeerAddresses()
 	addresses := t.request.DestinationAddresses
 	for ; ; t.leaderIndex = (t.leaderIndex + 1) % len(addresses) {
 		outcome := &storepb.Outcome{}
@@ -191,10 +236,7 @@ func (t *transfer) sendImport(ctx context.Context, request *storepb.ImportReques
 		cancel()
 		if err == nil && outcome.Code != storepb.Code_CODE_NOT_LEADER {
 			t.reply.CopiedBytes += uint64(len(request.Versions))
-			if err := replaceOutcome(&t.reply.Destination, outcome); err != nil || !outcome.HasWholeView {
-				return err
-			}
-			return errHasWholeView
+			return replaceOutcome(&t.reply.Destination, outcome)
 		}
 		if wait.Sleep(ctx, importRetryDelay) != nil {
 			return fmt.Errorf("no leader of group %d accepted an import: %s: %w", request.Move.DestinationGroupId, outcome.Message, errors.Join(err, ctx.Err()))

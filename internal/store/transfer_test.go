@@ -53,15 +53,6 @@ func TestTransferNumbersItsRequests(t *testing.T) {
 	require.NotZero(t, remainder.Load().ViewId)
 }
 
-func TestTransferDoesNotRelyOnAnEarlierView(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t)
-	_, err := c.runTransfer(c.startDestination(func(_ context.Context, request *storepb.ImportRequest) (*storepb.Outcome, error) {
-		return &storepb.Outcome{Term: 1, Index: 1, HasWholeView: !request.IsRemainder}, nil
-	}))
-	require.ErrorContains(t, err, errHasWholeView.Error())
-}
-
 func TestFrozenTransferGivesUpItsDestinationEarly(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t)

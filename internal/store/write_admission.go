@@ -2,13 +2,11 @@ package store
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
-	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/intents"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
@@ -44,15 +42,23 @@ func (s *server) admitWrite(w *write, request []byte) (writeConditions, error) {
 	if w.kind == mvcc.CommandFinishMove {
 		conditions.deletion = findDeletion(request)
 	}
+	if w.kind == mvcc.CommandUndo {
+		undo := &storepb.UndoRequest{}
+		// Only the undo of spilled intents has a second step.
+		conditions.needsCapacity, w.maxKeyCount = proto.Unmarshal(request, undo) == nil && undo.ResumeIndex != 0, s.getStepKeyCount()
+	}
 	if w.kind != mvcc.CommandPrepare {
 		return conditions, nil
 	}
-	writes := findWrites(request)
+	writes := storepb.FindWrites(request)
+	if err := s.checkWriteSizes(writes); err != nil {
+		return conditions, err
+	}
 	use := getSpaceUse(writes)
 	conditions.needsCapacity = conditions.needsCapacity || hasManyWrites(writes)
-	if use == addsData && w.replica.LacksSpace() {
+	if use == addsData && w.replica.IsAtDiskReserve() {
 		if !s.waitsForSpace(len(request), 0) {
-			return conditions, errLacksSpace
+			return conditions, errQuorumAtDiskReserve
 		}
 		conditions.needsCapacity = true
 	}
@@ -66,7 +72,7 @@ func (s *server) admitWrite(w *write, request []byte) (writeConditions, error) {
 	if conditions.needsCapacity {
 		conditions.spaceUse = use
 	} else if use == deletesOrLocks && !w.replica.AdmitDeletion(len(request)) {
-		return conditions, errLacksSpace
+		return conditions, errQuorumAtDiskReserve
 	}
 	return conditions, nil
 }
@@ -106,13 +112,14 @@ func (s *server) getIntentMemoryPercent(pendingBytes int64) uint32 {
 }
 
 // proposeAfterConditions logs w on another goroutine, unless too many writes wait.
-func (s *server) proposeAfterConditions(w *write, conditions writeConditions) {
-	size := int64(len(w.command))
+func (s *server) proposeAfterConditions(w *write, request []byte, conditions writeConditions) {
+	size := int64(len(request))
 	if waitingBytes := s.waitingWriteBytes.Load(); waitingBytes > 0 && waitingBytes+size > s.memory.getWriteBufferBytes() {
 		w.fail(replication.ErrOverloaded)
 		return
 	}
 	s.waitingWriteBytes.Add(size)
+	w.command = w.buildCommand(request)
 	s.tasks.Go(func() {
 		defer s.waitingWriteBytes.Add(-size)
 		if err := s.waitAndPropose(w, conditions); err != nil {
@@ -138,7 +145,7 @@ func (s *server) waitAndPropose(w *write, conditions writeConditions) (err error
 		}
 	}
 	if !conditions.needsCapacity {
-		w.propose()
+		s.proposeWrite(w)
 		return nil
 	}
 	_, result, err := s.proposeBulk(context.Background(), w.replica, w.command, conditions.spaceUse)
@@ -148,34 +155,63 @@ func (s *server) waitAndPropose(w *write, conditions writeConditions) (err error
 	return err
 }
 
-// proposeBulk logs a large command once its window, compactions and the log have capacity for it. If they have none
-// within bulkWriteTimeout, it returns replication.ErrOverloaded.
+// proposeBulk logs a large command once admitBulk allows it. After bulkWriteTimeout it returns replication.ErrOverloaded.
 func (s *server) proposeBulk(ctx context.Context, replica *replication.Replica, command []byte, use spaceUse) (replication.Position, []byte, error) {
-	waitContext, cancel := context.WithTimeout(ctx, bulkWriteTimeout)
-	defer cancel()
-	isMemoryScarce := func() bool { return replica.GetMemoryPercent() >= scarceMemoryPercent }
-	leaveWindow, err := s.getBulkWindow(replica.GroupID(), command).admitCommand(waitContext, command, isMemoryScarce)
+	leaveWindow, err := s.admitBulk(ctx, replica, command, use)
 	if err != nil {
-		return replication.Position{}, nil, replication.ErrOverloaded
+		return replication.Position{}, nil, err
 	}
 	defer leaveWindow()
-	for start := time.Now(); s.db.WaitForCapacity(waitContext) == nil && waitContext.Err() == nil; {
-		if use == addsData && replica.LacksSpace() {
-			if !s.waitsForSpace(len(command), time.Since(start)) {
-				return replication.Position{}, nil, errLacksSpace
-			}
-		} else if use == usesNoSpace || !replica.IsLeader() || s.admitRate(replica, use, len(command)) {
-			if use == deletesOrLocks && !replica.AdmitDeletion(len(command)) {
-				return replication.Position{}, nil, errLacksSpace
-			}
-			position, result, err := replica.Propose(ctx, addSpillDecision(replica, command))
-			if !errors.Is(err, replication.ErrOverloaded) {
-				return position, result, err
+	return replication.WaitForOutcome(ctx, func(done func(replication.Position, []byte, error)) { s.proposeAdmitted(replica, command, done, nil) })
+}
+
+// groupCapacity is what a *replication.Replica knows of the resources of its group.
+type groupCapacity interface {
+	GroupID() uint32
+	IsLeader() bool
+	GetMemoryPercent() uint32
+	GetRoundTrip() time.Duration
+	TakeCongestionReport() bool
+	IsAtDiskReserve() bool
+	GetHeadroomBytes() uint64
+	AdmitDeletion(sizeBytes int) bool
+}
+
+// admitBulk waits until the window, compactions and the disks have capacity for command. Unless it fails, the caller
+// calls leaveWindow once command has an outcome.
+func (s *server) admitBulk(ctx context.Context, group groupCapacity, command []byte, use spaceUse) (leaveWindow func(), err error) {
+	ctx, cancel := context.WithTimeout(ctx, bulkWriteTimeout-spaceTimeout)
+	defer cancel()
+	leaveWindow, err = s.enterWindow(ctx, group, command)
+	if err != nil {
+		return nil, replication.ErrOverloaded
+	}
+	if err := s.waitForDisks(ctx, group, len(command), use); err != nil {
+		leaveWindow()
+		return nil, err
+	}
+	return leaveWindow, nil
+}
+
+func (s *server) waitForDisks(ctx context.Context, group groupCapacity, sizeBytes int, use spaceUse) error {
+	for {
+		// This wait outlasts ctx. Commands that each reach the window just before their timeout would never learn that the disks are full.
+		for startTime := time.Now(); use == addsData && group.IsAtDiskReserve(); time.Sleep(overloadRetryDelay) {
+			if !s.waitsForSpace(sizeBytes, time.Since(startTime)) {
+				return errQuorumAtDiskReserve
 			}
 		}
-		if wait.Sleep(waitContext, overloadRetryDelay) != nil {
+		if s.db.WaitForCapacity(ctx) != nil || ctx.Err() != nil {
+			return replication.ErrOverloaded
+		}
+		hasSpace := use != addsData || !group.IsAtDiskReserve()
+		if hasSpace && (use == usesNoSpace || !group.IsLeader() || s.admitRate(group, use, sizeBytes)) {
 			break
 		}
+		time.Sleep(overloadRetryDelay)
 	}
-	return replication.Position{}, nil, replication.ErrOverloaded
+	if use == deletesOrLocks && !group.AdmitDeletion(sizeBytes) {
+		return errQuorumAtDiskReserve
+	}
+	return nil
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -10,30 +9,38 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/monotonic"
+	"ordex.invalid/ordex.git/internal/base/pacing"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/replication"
+	"ordex.invalid/ordex.git/internal/store/locktable"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
 
 const (
 	// groupIDField is the field number of group_id in every request that a gateway logs.
 	groupIDField = 1
-	// maxProbeBytes is the size of a ResolveRequest without resolutions, which only finds the leader.
-	maxProbeBytes = 1 + binary.MaxVarintLen32
 )
 
 func (s *server) registerWriteHandlers(ctx context.Context) {
 	decisions := &decisionHandler{server: s, ctx: ctx, backlogs: map[uint32][]*storepb.Resolution{}}
-	s.node.HandleMessages(storepb.MethodDecisions, func(*transport.Conn) transport.MessageHandler { return decisions })
-	for method, kind := range map[transport.Method]mvcc.CommandKind{
-		storepb.MethodPrepare:    mvcc.CommandPrepare,
-		storepb.MethodResolve:    mvcc.CommandResolve,
-		storepb.MethodUndo:       mvcc.CommandUndo,
-		storepb.MethodFinishMove: mvcc.CommandFinishMove,
-	} {
-		s.node.HandleAsyncCall(method, func(request []byte, responder transport.Responder) {
-			s.handleWrite(&write{kind: kind, responder: responder}, request)
-		})
+	getGroupID := func(request []byte) uint32 {
+		groupID, _ := findGroupID(request) // The handler refuses a malformed request.
+		return groupID
+	}
+	s.node.WrapParallelCalls(s.host.RunBurst)
+	s.node.HandleParallelMessages(storepb.MethodDecisions, getGroupID, decisions.handleMessage)
+	s.node.HandleParallelCall(storepb.MethodAcquire, getGroupID, s.handleAcquire)
+	s.node.HandleParallelCall(storepb.MethodPrepare, getGroupID, s.newWriteHandler(mvcc.CommandPrepare))
+	s.node.HandleParallelCall(storepb.MethodResolve, getGroupID, s.newWriteHandler(mvcc.CommandResolve))
+	s.node.HandleParallelCall(storepb.MethodUndo, getGroupID, s.newWriteHandler(mvcc.CommandUndo))
+	s.node.HandleAsyncCall(storepb.MethodFinishMove, s.newWriteHandler(mvcc.CommandFinishMove))
+}
+
+func (s *server) newWriteHandler(kind mvcc.CommandKind) func([]byte, transport.Responder) {
+	return func(request []byte, responder transport.Responder) {
+		s.handleWrite(&write{kind: kind, responder: responder}, request)
 	}
 }
 
@@ -44,6 +51,13 @@ type write struct {
 	replica   *replication.Replica
 	group     *mvcc.Group
 	command   []byte
+	// maxKeyCount, unless 0, is added to an undo.
+	maxKeyCount uint32
+	// lockTable is set if the write removes intents that requests may wait for.
+	lockTable *locktable.Table
+	// pacing is set for a small prepare, and gets the time from proposalTime to the outcome.
+	pacing       *pacing.Controller
+	proposalTime monotonic.Instant
 }
 
 // handleWrite logs request, which is valid only during the call. Only the state machine decodes and checks it.
@@ -61,16 +75,11 @@ func (s *server) handleWrite(w *write, request []byte) {
 		w.fail(replication.ErrStopped)
 		return
 	}
-	// Small resolutions get no round of their own. They still precede every later prepare, and the
-	// sweeper repeats those that are lost.
-	if isProbe := len(request) <= maxProbeBytes; w.kind == mvcc.CommandResolve && w.replica.IsLeader() && (isProbe || !w.group.HasLargePrepares()) {
-		var reply []byte
-		if isProbe {
-			reply = w.encodeWithTerm(&storepb.Outcome{})
-		} else {
-			w.replica.ProposeLazily(w.buildCommand(request))
-		}
-		w.responder.Reply(reply)
+	if isComplete, err := s.applyToLockTable(w, request); err != nil {
+		w.fail(err)
+		return
+	} else if isComplete {
+		w.responder.Reply(w.encodeWithTerm(&storepb.Outcome{}))
 		return
 	}
 	conditions, err := s.admitWrite(w, request)
@@ -78,12 +87,11 @@ func (s *server) handleWrite(w *write, request []byte) {
 		w.fail(err)
 		return
 	}
-	w.command = w.buildCommand(request)
-	// A leader that has just been elected accepts proposals before IsLeader is true.
 	if conditions == (writeConditions{}) || !w.replica.IsLeader() && conditions.deletion == nil {
-		w.propose()
+		w.command = w.buildCommand(request)
+		s.proposeWrite(w)
 	} else {
-		s.proposeAfterConditions(w, conditions)
+		s.proposeAfterConditions(w, request, conditions)
 	}
 }
 
@@ -91,16 +99,29 @@ func (w *write) buildCommand(request []byte) []byte {
 	if w.kind == mvcc.CommandResolve {
 		return mvcc.WrapCommand(w.group.GetResolveKind(), request)
 	}
-	return mvcc.WrapCommand(w.kind, request)
+	command := mvcc.WrapCommand(w.kind, request)
+	if w.maxKeyCount != 0 {
+		// A message without strings always marshals.
+		command, _ = proto.MarshalOptions{}.MarshalAppend(command, &storepb.UndoRequest{MaxKeyCount: w.maxKeyCount})
+	}
+	return command
 }
 
-func (w *write) propose() {
-	w.replica.ProposeBuffered(addSpillDecision(w.replica, w.command), w.appendReply, w.responder.Conn())
+func (s *server) proposeWrite(w *write) {
+	if w.kind == mvcc.CommandPrepare && len(w.command) < yieldingWriteBytes {
+		w.pacing, w.proposalTime = s.db.Pacing, monotonic.Now()
+	}
+	s.proposeAdmitted(w.replica, w.command, w.appendReply, w.responder.Conn())
 }
 
 func (w *write) appendReply(_ replication.Position, result []byte, err error) {
+	if w.lockTable != nil {
+		w.lockTable.AdvanceQueues()
+	}
 	if err != nil {
 		result = w.encodeWithTerm(buildRedirection(err))
+	} else if w.pacing != nil {
+		w.pacing.RecordLatency(pacing.SmallWrite, monotonic.Now()-w.proposalTime)
 	}
 	w.responder.AppendReply(result)
 }
@@ -116,8 +137,11 @@ func (w *write) encodeWithTerm(outcome *storepb.Outcome) []byte {
 }
 
 func (w *write) fail(err error) {
-	if errors.Is(err, errLacksSpace) {
-		w.responder.Fail(newDiskFullError(w.replica.GroupID()))
+	if errors.Is(err, errQuorumAtDiskReserve) {
+		err = newDiskFullError(w.replica.GroupID())
+	}
+	if _, isForClient := errors.AsType[*sqlerror.Error](err); isForClient {
+		w.responder.Fail(err)
 		return
 	}
 	w.appendReply(replication.Position{}, nil, err)

@@ -3,6 +3,7 @@
 //	ordex-backup            the marker, with the format version
 //	files/XX/CHECKSUM.seg   segment files, named by their SHA-256
 //	manifests/NAME          one for each backup: a SHA-256, and a bulkpb.Manifest
+//	continuous/             the files of package continuous
 //
 // No intact file is ever changed. A backup writes the segment files that are missing or damaged and then its manifest, so
 // it is incremental without depending on an earlier backup, and one that is interrupted is never seen.
@@ -20,6 +21,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"regexp"
 
 	"github.com/jackc/pgerrcode"
 
@@ -32,6 +34,8 @@ const (
 	markerContent     = "Ordex backup location, format 1\n"
 	manifestDirectory = "manifests"
 )
+
+var markerPattern = regexp.MustCompile(`^Ordex backup location, format \d+\n`)
 
 // Archive is a backup location.
 type Archive struct {
@@ -69,6 +73,8 @@ func Open(ctx context.Context, address string) (*Archive, error) {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, sqlerror.Newf(pgerrcode.UndefinedFile, "%s is not a backup location: it has no file %s", address, markerName).
 			WithHint("The gateway and every store must see a directory at the same path as the command does.")
+	case err == nil && !markerPattern.Match(marker):
+		return nil, NewDamageError(address + "/" + markerName)
 	case err == nil && string(marker) != markerContent:
 		return nil, sqlerror.Newf(pgerrcode.FeatureNotSupported, "%s/%s does not have backup format 1", address, markerName)
 	}
@@ -76,13 +82,23 @@ func Open(ctx context.Context, address string) (*Archive, error) {
 }
 
 func (a *Archive) convertError(err error, name string) error {
+	return ConvertFileError(err, a.address+"/"+name)
+}
+
+// NewDamageError reports a wrong checksum of the file at address.
+func NewDamageError(address string) error {
+	return sqlerror.Newf(pgerrcode.DataCorrupted, "the backup file %s is damaged: its checksum does not match", address)
+}
+
+// ConvertFileError returns the SQL error for a failed access to the file at address.
+func ConvertFileError(err error, address string) error {
 	switch {
 	case err == nil || errors.Is(err, context.Canceled):
 		return err
 	case errors.Is(err, fs.ErrNotExist):
-		return sqlerror.Newf(pgerrcode.UndefinedFile, "the backup file %s/%s is missing", a.address, name)
+		return sqlerror.Newf(pgerrcode.UndefinedFile, "the backup file %s is missing", address)
 	}
-	return sqlerror.Newf(pgerrcode.IOError, "cannot access the backup file %s/%s: %v", a.address, name, err)
+	return sqlerror.Newf(pgerrcode.IOError, "cannot access the backup file %s: %v", address, err)
 }
 
 func (a *Archive) checkContent(name string, content io.Reader, checksum []byte) error {
@@ -96,7 +112,7 @@ func (a *Archive) checkContent(name string, content io.Reader, checksum []byte) 
 		}
 	}
 	if !bytes.Equal(digest.Sum(nil), checksum) {
-		return sqlerror.Newf(pgerrcode.DataCorrupted, "the backup file %s/%s is damaged: its checksum does not match", a.address, name)
+		return NewDamageError(a.address + "/" + name)
 	}
 	return nil
 }

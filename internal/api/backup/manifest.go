@@ -19,7 +19,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 )
 
-var manifestNamePattern = regexp.MustCompile(`^(\d{6,9})-\d{8}T\d{6}Z-[0-9a-f]{4}$`)
+var manifestNamePattern = regexp.MustCompile(`^(\d{6,9})-(\d{8}T\d{6}Z)-[0-9a-f]{4}$`)
 
 // parseNumber returns 0 for a name that WriteManifest has not chosen.
 func parseNumber(name string) (number int) {
@@ -29,6 +29,16 @@ func parseNumber(name string) (number int) {
 	return number
 }
 
+const timeLayout = "20060102T150405Z"
+
+// ParseTime returns the time in the name of a backup, or the zero time.
+func ParseTime(name string) (snapshotTime time.Time) {
+	if match := manifestNamePattern.FindStringSubmatch(name); match != nil {
+		snapshotTime, _ = time.Parse(timeLayout, match[2])
+	}
+	return snapshotTime
+}
+
 func findLastNumber(names []string) (number int) {
 	for _, name := range names {
 		number = max(number, parseNumber(name))
@@ -36,8 +46,8 @@ func findLastNumber(names []string) (number int) {
 	return number
 }
 
-// listBackups returns the names of the complete backups.
-func (a *Archive) listBackups(ctx context.Context) ([]string, error) {
+// ListBackups returns the names of the complete backups.
+func (a *Archive) ListBackups(ctx context.Context) ([]string, error) {
 	names, err := a.files.List(ctx, manifestDirectory)
 	// An interrupted write to a directory leaves a hidden file.
 	return slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, ".") }), a.convertError(err, manifestDirectory)
@@ -46,7 +56,7 @@ func (a *Archive) listBackups(ctx context.Context) ([]string, error) {
 // GetNextNumber returns the number of a backup that takes its snapshot now. Numbers ascend with the snapshots even if
 // clocks do not, or if another cluster takes over the location. Overlapping backups can have the same number.
 func (a *Archive) GetNextNumber(ctx context.Context) (int, error) {
-	names, err := a.listBackups(ctx)
+	names, err := a.ListBackups(ctx)
 	return findLastNumber(names) + 1, err
 }
 
@@ -57,13 +67,13 @@ func (a *Archive) WriteManifest(ctx context.Context, manifest *bulkpb.Manifest, 
 		return "", err
 	}
 	checksum := sha256.Sum256(body)
-	name = fmt.Sprintf("%06d-%s-%x", number, snapshotTime.UTC().Format("20060102T150405Z"), checksum[:2])
+	name = fmt.Sprintf("%06d-%s-%x", number, snapshotTime.UTC().Format(timeLayout), checksum[:2])
 	return name, a.convertError(a.files.Write(ctx, manifestDirectory+"/"+name, slices.Concat(checksum[:], body)), manifestDirectory+"/"+name)
 }
 
 // ReadManifest returns the backup with a name, or that with the latest snapshot if name is empty.
 func (a *Archive) ReadManifest(ctx context.Context, name string) (manifest *bulkpb.Manifest, actualName string, err error) {
-	names, err := a.listBackups(ctx)
+	names, err := a.ListBackups(ctx)
 	switch {
 	case err != nil:
 		return nil, "", err

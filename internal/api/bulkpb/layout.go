@@ -11,7 +11,7 @@ import (
 // EncodeLayout returns the message for layout.
 func EncodeLayout(layout *encoding.IndexLayout) *Layout {
 	encoded := &Layout{
-		IndexId: layout.IndexID, IsUnique: layout.IsUnique, BucketCount: uint32(layout.BucketCount),
+		IndexId: layout.IndexID, IsUnique: layout.IsUnique, HasEqualNulls: layout.HasEqualNulls, BucketCount: uint32(layout.BucketCount),
 		KeyColumns: encodeKeyColumns(layout.KeyColumns), SuffixColumns: encodeKeyColumns(layout.SuffixColumns),
 		Computation: layout.Computation.Encode(),
 	}
@@ -36,7 +36,7 @@ func encodeKeyColumns(columns []encoding.KeyColumn) (encoded []*Column) {
 
 // Decode is the inverse of EncodeLayout.
 func (l *Layout) Decode() (_ *encoding.IndexLayout, err error) {
-	layout := &encoding.IndexLayout{IndexID: l.GetIndexId(), IsUnique: l.GetIsUnique(), BucketCount: int(l.GetBucketCount())}
+	layout := &encoding.IndexLayout{IndexID: l.GetIndexId(), IsUnique: l.GetIsUnique(), HasEqualNulls: l.GetHasEqualNulls(), BucketCount: int(l.GetBucketCount())}
 	for index, column := range l.ListColumns() {
 		columnType, isKnown := types.LookupOID(column.TypeOid, column.TypeModifier)
 		key := encoding.KeyColumn{Column: int(column.Position), Type: columnType, IsDescending: column.IsDescending, NullsFirst: column.NullsFirst}

@@ -171,6 +171,7 @@ type Layout struct {
 	BucketCount   uint32                 `protobuf:"varint,6,opt,name=bucket_count,json=bucketCount,proto3" json:"bucket_count,omitempty"`
 	// computation is an encoded encoding.Computation, or empty.
 	Computation   []byte `protobuf:"bytes,7,opt,name=computation,proto3" json:"computation,omitempty"`
+	HasEqualNulls bool   `protobuf:"varint,8,opt,name=has_equal_nulls,json=hasEqualNulls,proto3" json:"has_equal_nulls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +253,13 @@ func (x *Layout) GetComputation() []byte {
 		return x.Computation
 	}
 	return nil
+}
+
+func (x *Layout) GetHasEqualNulls() bool {
+	if x != nil {
+		return x.HasEqualNulls
+	}
+	return false
 }
 
 // Derivation says how the entries of an index follow from those of the primary index.
@@ -505,7 +513,7 @@ const file_internal_api_bulkpb_scan_proto_rawDesc = "" +
 	"\ris_descending\x18\x04 \x01(\bR\fisDescending\x12\x1f\n" +
 	"\vnulls_first\x18\x05 \x01(\bR\n" +
 	"nullsFirst\x120\n" +
-	"\x14packed_missing_value\x18\x06 \x01(\fR\x12packedMissingValue\"\xb0\x02\n" +
+	"\x14packed_missing_value\x18\x06 \x01(\fR\x12packedMissingValue\"\xd8\x02\n" +
 	"\x06Layout\x12\x19\n" +
 	"\bindex_id\x18\x01 \x01(\rR\aindexId\x123\n" +
 	"\vkey_columns\x18\x02 \x03(\v2\x12.ordex.bulk.ColumnR\n" +
@@ -514,7 +522,8 @@ const file_internal_api_bulkpb_scan_proto_rawDesc = "" +
 	"\x0estored_columns\x18\x04 \x03(\v2\x12.ordex.bulk.ColumnR\rstoredColumns\x12\x1b\n" +
 	"\tis_unique\x18\x05 \x01(\bR\bisUnique\x12!\n" +
 	"\fbucket_count\x18\x06 \x01(\rR\vbucketCount\x12 \n" +
-	"\vcomputation\x18\a \x01(\fR\vcomputation\"\x83\x01\n" +
+	"\vcomputation\x18\a \x01(\fR\vcomputation\x12&\n" +
+	"\x0fhas_equal_nulls\x18\b \x01(\bR\rhasEqualNulls\"\x83\x01\n" +
 	"\n" +
 	"Derivation\x12,\n" +
 	"\aprimary\x18\x01 \x01(\v2\x12.ordex.bulk.LayoutR\aprimary\x12(\n" +

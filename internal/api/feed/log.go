@@ -35,7 +35,7 @@ const (
 	// maxReplyBytes leaves room in a frame for the claim and the header.
 	maxReplyBytes = transport.MaxPayloadBytes - 256
 	// segmentBytes is the size at which a segment ends. One buffer for the whole log would be copied
-	// whenever it grows, which stops all members at the same commit (journal/soak.md).
+	// whenever it grows, which stops all members at the same commit (journal/measurements/soak.md).
 	segmentBytes = 128 << 10
 )
 

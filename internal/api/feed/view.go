@@ -18,8 +18,9 @@ type View struct {
 	GCWatermark uint64
 	Catalog     *Catalog
 	// Ranges keeps a dropped index until the GC watermark has passed the drop.
-	Ranges   rangemap.Map
-	Topology *Topology
+	Ranges        rangemap.Map
+	Topology      *Topology
+	Announcements Announcements
 }
 
 // Catalog is the set of tables, in ID order.
@@ -62,6 +63,9 @@ func (g *Group) GetRequiredPosition() *metapb.Position {
 	return &metapb.Position{GroupId: g.Id, Term: term, Index: index}
 }
 
+// AcceptsRanges reports whether new ranges should be placed in the group.
+func (g *Group) AcceptsRanges() bool { return !g.IsUnavailable && !g.IsDraining }
+
 // GetGroup returns the group with the ID, or nil.
 func (t *Topology) GetGroup(id uint32) *Group {
 	if int(id) >= len(t.Groups) {
@@ -93,6 +97,22 @@ func (t *Topology) ListStores() []*metapb.Store {
 	return slices.DeleteFunc(slices.Clone(t.Stores), func(store *metapb.Store) bool { return store == nil })
 }
 
+// ListCandidateStores returns the live stores of a group, or all if none is live.
+func (t *Topology) ListCandidateStores(groupID uint32) []*metapb.Store {
+	var live, all []*metapb.Store
+	for _, storeID := range t.GetGroup(groupID).StoreIds {
+		store := t.GetStore(storeID)
+		all = append(all, store)
+		if store.Live && !store.Replaced {
+			live = append(live, store)
+		}
+	}
+	if len(live) == 0 {
+		return all
+	}
+	return live
+}
+
 // CountReplicas returns the number of groups that have a replica on the store, or are to get one.
 func (t *Topology) CountReplicas(storeID uint32) int {
 	count := 0
@@ -110,7 +130,11 @@ func (t *Topology) RaiseRequired(groupID uint32, term, index uint64) {
 	if group == nil {
 		return
 	}
-	if oldTerm, oldIndex := group.GetRequired(); term > oldTerm || index > oldIndex {
+	switch oldTerm, oldIndex := group.GetRequired(); {
+	case term>>32 > oldTerm>>32:
+		// After a recovery, the log of a new epoch can be shorter.
+		group.required.Store(&position{term: term, index: index})
+	case term>>32 == oldTerm>>32 && (term > oldTerm || index > oldIndex):
 		group.required.Store(&position{term: max(term, oldTerm), index: max(index, oldIndex)})
 	}
 }
@@ -135,6 +159,16 @@ func (c *Catalog) GetTable(id uint32) *metapb.Table {
 		return c.Tables[i]
 	}
 	return nil
+}
+
+// FindTableID returns the ID of the table that has the index, or 0.
+func (c *Catalog) FindTableID(indexID uint32) uint32 {
+	for _, table := range c.Tables {
+		if slices.ContainsFunc(table.Indexes, func(index *metapb.Index) bool { return index.Id == indexID }) {
+			return table.Id
+		}
+	}
+	return 0
 }
 
 func searchTable(tables []*metapb.Table, id uint32) (int, bool) {
@@ -166,7 +200,10 @@ func (v *View) Apply(update *metapb.Update) error {
 		return err
 	}
 	if update.Complete {
-		v.Catalog, v.Ranges = &Catalog{}, rangemap.Map{}
+		v.Catalog, v.Ranges, v.Announcements = &Catalog{}, rangemap.Map{}, Announcements{}
+	}
+	if update.AnnouncementVersion != 0 {
+		v.Announcements = v.Announcements.change(update.AnnouncementVersion, update.Announcements)
 	}
 	v.Ranges = v.Ranges.Apply(edits)
 	if update.CatalogVersion != 0 {
@@ -209,6 +246,7 @@ func (v *View) BuildCompleteUpdate() *metapb.Update {
 		Settings:       v.Catalog.settings,
 		RangeEdits:     v.Ranges.AppendTo(nil),
 	}
+	update.AnnouncementVersion, update.Announcements = v.Announcements.Version, v.Announcements.Locks
 	for _, group := range v.Topology.ListAllGroups() {
 		update.Groups = append(update.Groups, group.GroupRecord)
 		update.Required = append(update.Required, group.GetRequiredPosition())

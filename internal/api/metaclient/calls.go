@@ -6,7 +6,6 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
-	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/version"
 )
 
@@ -14,8 +13,12 @@ import (
 // leaves a transaction pending unless its gateway is dead or no longer pins its snapshot; that form
 // writes nothing for decided or running transactions, so it also serves as a poll.
 func (c *Client) Abort(ctx context.Context, transactions []*metapb.TransactionRef, onlyAbandoned bool) (*metapb.StatusReply, error) {
+	return c.SendAbort(ctx, &metapb.AbortRequest{Transactions: transactions, OnlyAbandoned: onlyAbandoned})
+}
+
+// SendAbort is Abort with all options.
+func (c *Client) SendAbort(ctx context.Context, request *metapb.AbortRequest) (*metapb.StatusReply, error) {
 	reply := &metapb.StatusReply{}
-	request := &metapb.AbortRequest{Transactions: transactions, OnlyAbandoned: onlyAbandoned}
 	return reply, c.callProto(ctx, metapb.MethodAbort, queryProbeDelay, request, reply)
 }
 
@@ -90,9 +93,9 @@ func (c *Client) EditRanges(ctx context.Context, request *metapb.EditRangesComma
 
 // BeginMoves records moves for the leader to run, and returns their IDs. A move that did not begin,
 // or that a lost attempt of this call began, has ID 0.
-func (c *Client) BeginMoves(ctx context.Context, moves []*storepb.Move) ([]uint64, error) {
+func (c *Client) BeginMoves(ctx context.Context, request *metapb.BeginMovesCommand) ([]uint64, error) {
 	reply := &metapb.BeginMovesReply{}
-	err := c.callProto(ctx, metapb.MethodBeginMoves, backgroundProbeDelay, &metapb.BeginMovesCommand{Moves: moves}, reply)
+	err := c.callProto(ctx, metapb.MethodBeginMoves, backgroundProbeDelay, request, reply)
 	return reply.MoveIds, err
 }
 

@@ -42,9 +42,10 @@ var ErrClosed = errors.New("meta client is closed")
 type Client struct {
 	node    *transport.Node
 	leaders *leaderTracker
-	commits chan *pendingCommit
+	commits commitQueue
 	// commitsDue wakes sendCommits.
 	commitsDue chan struct{}
+	distance   distance
 	// statusAddress is the member that served the last status lookup.
 	statusAddress atomic.Pointer[string]
 
@@ -55,7 +56,7 @@ type Client struct {
 
 // New returns a client. It does not wait for a connection.
 func New(node *transport.Node) *Client {
-	c := &Client{node: node, leaders: newLeaderTracker(node), commits: make(chan *pendingCommit, maxQueuedCommits)}
+	c := &Client{node: node, leaders: newLeaderTracker(node)}
 	c.commitsDue = make(chan struct{}, 1)
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.workers.Go(c.sendCommits)

@@ -31,9 +31,10 @@ type mockMember struct {
 	// hasLargeView makes a gateway read the view as a stream.
 	hasLargeView bool
 	// isPaused accepts requests and never answers them.
-	isPaused bool
-	// commitOutcome answers every commit. If it is unspecified, the leadership is lost once instead.
+	isPaused      bool
 	commitOutcome metapb.Outcome
+	// losesNextCommit answers one commit with ErrUnknown.
+	losesNextCommit bool
 }
 
 // mockGroup has five members in term 1, of which the first leads.
@@ -112,8 +113,8 @@ func (g *mockGroup) answer(member *mockMember, method transport.Method, request 
 		return metapb.EncodeReply(nil, metapb.ErrViewTooLarge)
 	case method == metapb.MethodSnapshot:
 		return g.answerSnapshot(member, request)
-	case method == metapb.MethodCommit && member.commitOutcome == metapb.Outcome_OUTCOME_UNSPECIFIED:
-		member.commitOutcome = metapb.Outcome_OUTCOME_TOO_OLD
+	case method == metapb.MethodCommit && member.losesNextCommit:
+		member.losesNextCommit = false
 		return metapb.EncodeReply(nil, metapb.ErrUnknown)
 	case method == metapb.MethodCommit:
 		commits, reply := &metapb.CommitRequest{}, &metapb.CommitReply{}
@@ -194,7 +195,7 @@ func TestPausedWitnessesAreReplaced(t *testing.T) {
 	g := newMockGroup(t)
 	mirror := g.openMirror()
 	mirror.snapshots.mutex.Lock()
-	witnesses := slices.Clone(mirror.snapshots.witnesses.candidates)
+	witnesses := slices.Clone(mirror.snapshots.calls[0].witnesses.candidates)
 	mirror.snapshots.mutex.Unlock()
 	witnesses = slices.DeleteFunc(witnesses, func(address string) bool { return address == g.members[0].address })[:2]
 	g.change(func() {
@@ -260,15 +261,17 @@ func TestCommitsAreBatchedAcrossAFailover(t *testing.T) {
 // A commit that may have been applied never gets a false failure (I6).
 func TestUnknownOutcomes(t *testing.T) {
 	g := newMockGroup(t)
-	g.change(func() { g.members[0].commitOutcome = metapb.Outcome_OUTCOME_UNSPECIFIED })
-	_, err := g.client.Commit(g.newContext(testTimeout), &metapb.Commit{})
-	require.ErrorIs(t, err, ErrOutcomeUnknown)
-	result, err := g.client.Commit(g.newContext(testTimeout), &metapb.Commit{})
-	require.NoError(t, err)
-	require.Equal(t, metapb.Outcome_OUTCOME_TOO_OLD, result.Outcome)
+	for _, outcome := range []metapb.Outcome{metapb.Outcome_OUTCOME_TOO_OLD, metapb.Outcome_OUTCOME_TOO_LATE} {
+		g.change(func() { g.members[0].commitOutcome, g.members[0].losesNextCommit = outcome, true })
+		_, err := g.client.Commit(g.newContext(testTimeout), &metapb.Commit{})
+		require.ErrorIs(t, err, ErrOutcomeUnknown)
+		result, err := g.client.Commit(g.newContext(testTimeout), &metapb.Commit{})
+		require.NoError(t, err)
+		require.Equal(t, outcome, result.Outcome)
+	}
 
 	g.change(func() { g.members[0].isPaused = true })
-	_, err = g.client.Commit(g.newContext(500*time.Millisecond), &metapb.Commit{})
+	_, err := g.client.Commit(g.newContext(500*time.Millisecond), &metapb.Commit{})
 	require.ErrorIs(t, err, ErrOutcomeUnknown)
 	_, err = g.client.Commit(g.newContext(0), &metapb.Commit{})
 	require.NotErrorIs(t, err, ErrOutcomeUnknown)

@@ -4,19 +4,25 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
+	"slices"
+	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 )
 
 const (
-	maxQueuedCommits = 4096
+	maxQueuedBatchCount = 4
 	// maxCommitBatchBytes is the size at which a batch takes no further commit.
 	maxCommitBatchBytes = 1 << 20
 	// maxCommitBytes leaves room in a request for the rest of a batch.
 	maxCommitBytes = 46 << 20
+	// A batch of largeBatchCommitCount has paid for its round, so the next may follow after largeBatchSpacing.
+	largeBatchCommitCount, largeBatchSpacing = 32, 1500 * time.Microsecond
 	// commitTimeout ends the attempts of a batch, so that callers without a deadline get an answer.
 	commitTimeout = 30 * time.Second
 )
@@ -24,12 +30,23 @@ const (
 // ErrOutcomeUnknown means that a commit was sent and its outcome could not be learned (I6).
 var ErrOutcomeUnknown = errors.New("the outcome of the commit is unknown")
 
-type pendingCommit struct {
-	// encoded is a CommitRequest with one commit. Concatenated messages are a merged message.
-	encoded []byte
+// commitBatch is one call to meta.
+type commitBatch struct {
+	// request is a CommitRequest with commitCount commits. Concatenated messages are a merged message.
+	request     []byte
+	commitCount int
+	// The remaining fields are set before done is closed.
 	done    chan struct{}
-	result  *metapb.CommitResult
+	results []*metapb.CommitResult
 	err     error
+	// mayHaveApplied reports an attempt without a verdict.
+	mayHaveApplied bool
+}
+
+// commitQueue holds the batches that are not sent yet. Only the last takes further commits.
+type commitQueue struct {
+	mutex   sync.Mutex
+	batches []*commitBatch
 }
 
 // Commit submits commit, batched with concurrent ones. A refusal is a result, not an error. The error
@@ -49,83 +66,132 @@ func (c *Client) CommitPaced(ctx context.Context, commit *metapb.Commit, schedul
 	if err := checkRequestSize(encoded, maxCommitBytes); err != nil {
 		return nil, err
 	}
-	if err := c.getStopCause(ctx); err != nil {
+	batch, index, err := c.queueCommit(ctx, encoded)
+	if err != nil {
 		return nil, err
 	}
-	pending := &pendingCommit{encoded: encoded, done: make(chan struct{})}
+	schedule()
 	select {
-	case c.commits <- pending:
-		schedule()
+	case <-batch.done:
+		return batch.getResult(index)
 	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	case <-c.ctx.Done():
-		return nil, ErrClosed
+		return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, c.getStopCause(ctx))
 	}
-	select {
-	case <-pending.done:
-		return pending.result, pending.err
-	case <-ctx.Done():
-	case <-c.ctx.Done():
+}
+
+// queueCommit adds an encoded commit to a batch, and returns its index there. It waits while the queue is full.
+func (c *Client) queueCommit(ctx context.Context, encoded []byte) (*commitBatch, int, error) {
+	q := &c.commits
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for c.getStopCause(ctx) == nil {
+		switch count := len(q.batches); {
+		case count > 0 && len(q.batches[count-1].request) < maxCommitBatchBytes:
+			batch := q.batches[count-1]
+			batch.request = append(batch.request, encoded...)
+			batch.commitCount++
+			return batch, batch.commitCount - 1, nil
+		case count < maxQueuedBatchCount:
+			q.batches = append(q.batches, &commitBatch{done: make(chan struct{})})
+		default:
+			oldest := q.batches[0]
+			q.mutex.Unlock()
+			select {
+			case <-oldest.done:
+			case <-ctx.Done():
+			}
+			q.mutex.Lock()
+		}
 	}
-	return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, c.getStopCause(ctx))
+	return nil, 0, c.getStopCause(ctx)
+}
+
+func (b *commitBatch) getResult(index int) (*metapb.CommitResult, error) {
+	switch {
+	case b.err != nil && b.mayHaveApplied:
+		return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, b.err)
+	case b.err != nil:
+		return nil, b.err
+	case b.mayHaveApplied && (b.results[index].Outcome == metapb.Outcome_OUTCOME_TOO_OLD || b.results[index].Outcome == metapb.Outcome_OUTCOME_TOO_LATE):
+		// An earlier attempt may have committed, and meta may have dropped the record since (I5).
+		return nil, fmt.Errorf("%w: a watermark passed the commit during a retry", ErrOutcomeUnknown)
+	}
+	return b.results[index], nil
 }
 
 // SendCommits makes the queued commits due. It does not block.
 func (c *Client) SendCommits() {
-	if len(c.commits) == 0 {
-		return
-	}
 	select {
 	case c.commitsDue <- struct{}{}:
 	default:
 	}
 }
 
-// sendCommits keeps one batch in flight. The next batch is whatever has queued in the meantime, and
+// takeBatch removes the oldest batch, or returns nil. Any later ones stay due.
+func (c *Client) takeBatch() (batch *commitBatch) {
+	q := &c.commits
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.batches) > 1 {
+		c.SendCommits()
+	} else if len(c.commitsDue) > 0 {
+		// The signal of a commit in this batch must not make the next one due.
+		<-c.commitsDue
+	}
+	if len(q.batches) > 0 {
+		batch = q.batches[0]
+		q.batches = slices.Delete(q.batches, 0, 1)
+	}
+	return batch
+}
+
+// sendCommits normally keeps one batch in flight. The next batch is whatever has queued in the meantime, and
 // becomes one log entry.
 func (c *Client) sendCommits() {
+	var overlapping errgroup.Group
+	overlapping.SetLimit(maxOverlappingCalls)
+	defer func() { _ = overlapping.Wait() }()
 	for {
 		select {
 		case <-c.ctx.Done():
+			for batch := c.takeBatch(); batch != nil; batch = c.takeBatch() {
+				batch.err = ErrClosed
+				close(batch.done)
+			}
 			return
 		case <-c.commitsDue:
 		}
-		var batch []*pendingCommit
-		var request []byte
-		for len(c.commits) > 0 && len(request) < maxCommitBatchBytes {
-			next := <-c.commits
-			batch, request = append(batch, next), append(request, next.encoded...)
+		// The sessions that one round of prepares has woken join the same batch.
+		runtime.Gosched()
+		batch := c.takeBatch()
+		if batch == nil {
+			continue
 		}
-		if len(request) >= maxCommitBatchBytes {
-			c.SendCommits()
+		spacing := c.distance.getCallSpacing()
+		if batch.commitCount >= largeBatchCommitCount {
+			spacing = largeBatchSpacing
 		}
-		if len(batch) > 0 {
-			c.sendBatch(batch, request)
+		if spacing > 0 {
+			overlapping.Go(func() error {
+				c.sendBatch(batch)
+				return nil
+			})
+			time.Sleep(spacing)
+		} else {
+			c.sendBatch(batch)
 		}
 	}
 }
 
-func (c *Client) sendBatch(batch []*pendingCommit, request []byte) {
+func (c *Client) sendBatch(batch *commitBatch) {
 	ctx, cancel := context.WithTimeout(c.ctx, commitTimeout)
 	defer cancel()
-	call := &leaderCall{method: metapb.MethodCommit, request: request, probeDelay: queryProbeDelay}
+	call := &leaderCall{method: metapb.MethodCommit, request: batch.request, probeDelay: queryProbeDelay}
 	payload, err := c.callLeader(ctx, call)
 	reply := &metapb.CommitReply{}
-	if err == nil && (proto.Unmarshal(payload, reply) != nil || len(reply.Results) != len(batch)) {
+	if err == nil && (proto.Unmarshal(payload, reply) != nil || len(reply.Results) != batch.commitCount) {
 		err, call.mayHaveApplied = errors.New("malformed commit reply"), true
 	}
-	for i, pending := range batch {
-		switch {
-		case err != nil && call.mayHaveApplied:
-			pending.err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
-		case err != nil:
-			pending.err = err
-		case reply.Results[i].Outcome == metapb.Outcome_OUTCOME_TOO_OLD && call.mayHaveApplied:
-			// An earlier attempt may have committed, and meta may have dropped the record since (I5).
-			pending.err = fmt.Errorf("%w: the GC watermark passed the snapshot during a retry", ErrOutcomeUnknown)
-		default:
-			pending.result = reply.Results[i]
-		}
-		close(pending.done)
-	}
+	batch.results, batch.err, batch.mayHaveApplied = reply.Results, err, call.mayHaveApplied
+	close(batch.done)
 }

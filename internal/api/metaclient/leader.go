@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
 	"ordex.invalid/ordex.git/internal/base/transport"
 )
 
@@ -29,6 +30,8 @@ type leaderTracker struct {
 	isProbing map[string]bool
 	// probeError is the outcome of the last probe that ended.
 	probeError error
+	// timeline is the highest of any leader. Those of lower ones have a state that a recovery has discarded.
+	timeline uint32
 }
 
 func newLeaderTracker(node *transport.Node) *leaderTracker {
@@ -103,7 +106,8 @@ func (t *leaderTracker) finishProbe(address string, encoded []byte, err error) {
 	if err != nil {
 		return
 	}
-	if reply.Term > t.get().term {
+	if timeline := replicationpb.GetTimeline(reply.Term); reply.Term > t.get().term && timeline >= t.timeline {
+		t.timeline = timeline
 		t.replace(address, reply.Term)
 	}
 	if reply.Term == 0 && reply.LeaderAddress != "" && !reply.IsLeaderSlow {

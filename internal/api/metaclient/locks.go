@@ -42,10 +42,9 @@ func (c *Client) AddAdvisoryOwner(ctx context.Context, owner *metapb.AdvisoryOwn
 }
 
 // ChangeAdvisoryLocks logs a change.
-func (c *Client) ChangeAdvisoryLocks(ctx context.Context, change *metapb.AdvisoryChange) (metapb.AdvisoryResult, error) {
+func (c *Client) ChangeAdvisoryLocks(ctx context.Context, change *metapb.AdvisoryChange) (*metapb.AdvisoryReply, error) {
 	reply := &metapb.AdvisoryReply{}
-	err := c.callProto(ctx, metapb.MethodChangeAdvisoryLocks, queryProbeDelay, change, reply)
-	return reply.Result, err
+	return reply, c.callProto(ctx, metapb.MethodChangeAdvisoryLocks, queryProbeDelay, change, reply)
 }
 
 // RemoveAdvisoryOwner removes an owner with its locks.
@@ -53,8 +52,24 @@ func (c *Client) RemoveAdvisoryOwner(ctx context.Context, id uint64) error {
 	return c.callProto(ctx, metapb.MethodRemoveAdvisoryOwners, queryProbeDelay, &metapb.AdvisoryOwnerIds{Ids: []uint64{id}}, &metapb.Empty{})
 }
 
-// ConfirmStatuses returns statuses that reflect every earlier commit and abort. It needs version.Integrity.
+// ConfirmStatuses returns statuses that reflect every earlier commit and abort.
 func (c *Client) ConfirmStatuses(ctx context.Context, transactions []*metapb.TransactionRef) (*metapb.StatusReply, error) {
 	reply := &metapb.StatusReply{}
 	return reply, c.callProto(ctx, metapb.MethodConfirmStatuses, queryProbeDelay, &metapb.StatusRequest{Transactions: transactions}, reply)
+}
+
+// WaitForObjectLock waits for the lock of tables or sequences, for a fraction of a second at most unless a gateway is slow.
+func (c *Client) WaitForObjectLock(ctx context.Context, request *metapb.ObjectLockWaitRequest) (*metapb.ObjectLockWaitReply, error) {
+	reply := &metapb.ObjectLockWaitReply{}
+	return reply, c.callProto(ctx, metapb.MethodWaitForObjectLock, backgroundProbeDelay, request, reply)
+}
+
+// SyncGateways returns when every gateway that meta hears from has a view at or after timestamp.
+func (c *Client) SyncGateways(ctx context.Context, timestamp uint64) error {
+	for {
+		reply := &metapb.RecallReply{}
+		if err := c.callProto(ctx, metapb.MethodSyncGateways, backgroundProbeDelay, &metapb.RecallRequest{Timestamp: timestamp}, reply); err != nil || !reply.IsIncomplete {
+			return err
+		}
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/feed"
@@ -27,7 +26,6 @@ type (
 )
 
 const (
-	gatewayIDCounter = "meta/gateway_id"
 	// sequenceBits is the number of low bits of a transaction ID; the gateway ID is above them.
 	sequenceBits = 40
 	// These intervals pace OpenMirror while the cluster has no group.
@@ -36,20 +34,14 @@ const (
 	unpinTimeout = 500 * time.Millisecond
 )
 
-// registration is the result of the last successful heartbeat.
-type registration struct {
-	id       uint64
-	sendTime time.Time
-}
-
 // Mirror is a gateway's copy of the routing state. It takes snapshots, pins them in meta, and sends
 // the heartbeats that keep the gateway's transactions from counting as abandoned.
 type Mirror struct {
-	client            *Client
-	gatewayID         uint64
-	lastTransactionID atomic.Uint64
-	registration      atomic.Pointer[registration]
-	snapshots         *snapshotBatcher
+	client       *Client
+	gatewayID    uint64
+	transactions openTransactions
+	pastPins     pastPins
+	snapshots    *snapshotBatcher
 
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
@@ -58,7 +50,7 @@ type Mirror struct {
 // OpenMirror waits until the cluster has a group, loads the state and sets the node's cluster ID.
 // observer may be nil.
 func (c *Client) OpenMirror(ctx context.Context, observer Observer) (*Mirror, error) {
-	gatewayID, err := c.ReserveCounter(ctx, gatewayIDCounter, 1, 0)
+	gatewayID, err := c.ReserveCounter(ctx, metapb.GatewayIDCounter, 1, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +73,8 @@ func (c *Client) OpenMirror(ctx context.Context, observer Observer) (*Mirror, er
 	c.node.SetClusterID(transport.ClusterID(follower.GetClusterID()))
 
 	m := &Mirror{client: c, gatewayID: gatewayID, snapshots: newSnapshotBatcher(c, follower)}
-	m.lastTransactionID.Store(gatewayID << sequenceBits)
+	m.pastPins.byTimestamp = map[uint64]*Snapshot{}
+	m.transactions.lastID, m.transactions.sentAt = gatewayID<<sequenceBits, map[uint64]uint64{}
 	if err := m.sendPin(ctx, m.snapshots.getOldestPin()); err != nil {
 		return nil, err
 	}
@@ -104,9 +97,6 @@ func (m *Mirror) Close() {
 // GatewayID returns the ID to use in every TransactionRef.
 func (m *Mirror) GatewayID() uint64 { return m.gatewayID }
 
-// NewTransactionID returns a nonzero ID that is unique in the cluster.
-func (m *Mirror) NewTransactionID() uint64 { return m.lastTransactionID.Add(1) }
-
 // GetLatestView returns the newest view, without a call or a lock. Requests are routed with it, and
 // its Timestamp is their route version. To refresh routes, take and release a snapshot.
 func (m *Mirror) GetLatestView() *View { return m.snapshots.latest.Load() }
@@ -123,27 +113,17 @@ func (m *Mirror) SendDeferred(minAge time.Duration) {
 	m.snapshots.sendDeferred(monotonic.Now() - minAge)
 }
 
-// GetRegistrationID returns an argument for HasStayedRegistered.
-func (m *Mirror) GetRegistrationID() uint64 { return m.registration.Load().id }
-
-// HasStayedRegistered reports whether every list of sessions since GetRegistrationID gave registrationID has accounted for this gateway.
-func (m *Mirror) HasStayedRegistered(ctx context.Context, registrationID uint64, timeout time.Duration) (hasStayed bool, err error) {
-	// A new leader relays no list for this long.
-	if time.Since(m.registration.Load().sendTime) >= 2*metapb.HeartbeatInterval {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		err = m.sendPin(ctx, m.snapshots.getOldestPin())
-	}
-	return m.GetRegistrationID() == registrationID, err
-}
+// SendUrgently sends the call of a deferred snapshot at once, or as soon as the calls in flight allow.
+func (m *Mirror) SendUrgently(snapshot *Snapshot) { m.snapshots.sendUrgently(snapshot) }
 
 func (m *Mirror) sendPin(ctx context.Context, oldestSnapshot uint64) error {
 	request := &metapb.PinRequest{GatewayId: m.gatewayID, OldestSnapshot: oldestSnapshot, UnreachableAddresses: m.client.node.ListUnreachable()}
-	reply, sendTime := &metapb.PinReply{}, time.Now()
-	err := m.client.callProto(ctx, metapb.MethodPin, backgroundProbeDelay, request, reply)
-	if err == nil {
-		m.registration.Store(&registration{reply.RegistrationId, sendTime})
+	if m.client.node.GetClusterVersion() >= version.Sale {
+		m.describeTransactions(request)
+		request.OldestPastRead = m.pastPins.getOldest(m.GetLatestView().GCWatermark)
 	}
+	reply := &metapb.PinReply{}
+	err := m.client.callProto(ctx, metapb.MethodPin, backgroundProbeDelay, request, reply)
 	m.client.leaders.followHints(reply.Hints)
 	// The connection to meta may be older than the cluster, so its handshake is not enough.
 	m.client.node.RaiseClusterVersion(version.Cluster(reply.ClusterVersion))

@@ -2,20 +2,15 @@ package metaclient
 
 import (
 	"context"
-	"errors"
-	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgerrcode"
-
 	"ordex.invalid/ordex.git/internal/api/feed"
-	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/invariant"
 	"ordex.invalid/ordex.git/internal/base/monotonic"
-	"ordex.invalid/ordex.git/internal/base/sqlerror"
-	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
 const (
@@ -33,8 +28,13 @@ type Snapshot struct {
 	err      error
 	pinCount atomic.Int32
 	// requestTime is that of the first caller.
-	requestTime monotonic.Instant
-	isDue       atomic.Bool
+	requestTime             monotonic.Instant
+	isDue, isUrgent, isSent atomic.Bool
+	// floor is the latest timestamp at requestTime. It is pinned instead of the view's if pinsFloor is set.
+	floor     uint64
+	pinsFloor atomic.Bool
+	// minTimestamp is what meta had answered when the last caller arrived. Only assertions use it.
+	minTimestamp uint64
 }
 
 // IsDeferred reports whether the call still waits for Mirror.SendDeferred.
@@ -54,41 +54,31 @@ func (s *Snapshot) Wait(ctx context.Context) (*View, error) {
 	}
 }
 
+// PinEarlierViews extends the pin to every view that has been the latest since the request.
+func (s *Snapshot) PinEarlierViews() { s.pinsFloor.Store(true) }
+
 // Release drops one caller's pin.
 func (s *Snapshot) Release() { s.pinCount.Add(-1) }
 
-type attemptPhase uint8
-
-const (
-	phaseSent attemptPhase = iota
-	phaseApplying
-	// phaseConfirming means that the leader's reply is applied, and witnesses are awaited.
-	phaseConfirming
-	phaseFailed
-)
-
-// snapshotBatcher keeps one snapshot call in flight; callers that arrive meanwhile share the next.
+// snapshotBatcher normally keeps one snapshot call in flight; callers that arrive meanwhile share the next.
 // In the steady state it has no goroutine on the path: a caller or the previous reply sends the call,
 // and the connection's reader applies the reply and wakes the callers. Only failures reach supervise.
 type snapshotBatcher struct {
-	client *Client
-	latest atomic.Pointer[View]
-	// follower belongs to the goroutine that has claimed the reply of the current attempt.
-	follower *feed.Follower
-	wake     chan struct{}
+	client      *Client
+	latest      atomic.Pointer[View]
+	wake        chan struct{}
+	urgentSends wait.Coalescer
+
+	followerMutex sync.Mutex
+	follower      *feed.Follower
 
 	mutex sync.Mutex
-	// sent is the batch in flight and next the one that collects callers. Either may be nil.
-	sent, next *Snapshot
-	// callCount counts batches sent and chunks received, so that supervise sees progress without a clock on the hot path.
-	callCount uint64
-	// attempt identifies the attempt whose reply is accepted, and target the leader that it went to.
-	attempt   uint64
-	target    *leader
-	phase     attemptPhase
-	witnesses witnessSet
-	isWatched bool
-	isClosed  bool
+	// next is the batch that collects callers, or nil.
+	next         *Snapshot
+	calls        [maxOverlappingCalls]snapshotCall
+	lastSendTime monotonic.Instant
+	isWatched    bool
+	isClosed     bool
 	// pinned has the completed snapshots that may have holders, oldest first.
 	pinned      []*Snapshot
 	pruneLength int
@@ -97,16 +87,30 @@ type snapshotBatcher struct {
 func newSnapshotBatcher(client *Client, follower *feed.Follower) *snapshotBatcher {
 	b := &snapshotBatcher{client: client, follower: follower, wake: make(chan struct{}, 1)}
 	b.latest.Store(follower.GetView())
+	for index := range b.calls {
+		b.calls[index].snapshotBatcher = b
+	}
 	return b
+}
+
+func (b *snapshotBatcher) applyReply(reply []byte) error {
+	b.followerMutex.Lock()
+	defer b.followerMutex.Unlock()
+	err := b.follower.ApplyReply(reply)
+	b.latest.Store(b.follower.GetView())
+	return err
 }
 
 func (b *snapshotBatcher) request(isDue bool) *Snapshot {
 	b.mutex.Lock()
 	if b.next == nil {
-		b.next = &Snapshot{done: make(chan struct{}), requestTime: monotonic.Now()}
+		b.next = &Snapshot{done: make(chan struct{}), requestTime: monotonic.Now(), floor: b.latest.Load().Timestamp}
 	}
 	snapshot := b.next
 	snapshot.pinCount.Add(1)
+	if invariant.IsShared() {
+		snapshot.minTimestamp = invariant.Get(invariant.AnsweredTimestamp(), invariant.Now)
+	}
 	if isDue {
 		snapshot.isDue.Store(true)
 	}
@@ -125,113 +129,67 @@ func (b *snapshotBatcher) sendDeferred(maxRequestTime monotonic.Instant) {
 	b.sendNextAndUnlock()
 }
 
-// sendNextAndUnlock sends the next batch, if it is due and none is in flight.
+func (b *snapshotBatcher) sendUrgently(snapshot *Snapshot) {
+	snapshot.isUrgent.Store(true)
+	if snapshot.isSent.Load() {
+		return
+	}
+	b.urgentSends.Run(func() {
+		b.mutex.Lock()
+		if b.next != nil && b.next.isUrgent.Load() {
+			b.next.isDue.Store(true)
+		}
+		b.sendNextAndUnlock()
+	})
+}
+
+// findIdleCall returns one of the calls without a batch, or nil, and whether another has a batch.
+func (b *snapshotBatcher) findIdleCall() (idle *snapshotCall, isAnyInFlight bool) {
+	for index := range b.calls {
+		if call := &b.calls[index]; call.sent != nil {
+			isAnyInFlight = true
+		} else if idle == nil {
+			idle = call
+		}
+	}
+	return idle, isAnyInFlight
+}
+
+// sendNextAndUnlock sends the next batch, if it is due, and if none is in flight or it may overlap them.
 func (b *snapshotBatcher) sendNextAndUnlock() {
-	if b.sent != nil || b.next == nil || b.next.IsDeferred() {
+	call, isAnyInFlight := b.findIdleCall()
+	if call == nil || b.next == nil || b.next.IsDeferred() || isAnyInFlight && !b.mayOverlap() {
 		b.mutex.Unlock()
 		return
 	}
-	b.sent = b.next
-	b.next = nil
-	b.callCount++
+	now := monotonic.Now()
+	call.sent, b.next = b.next, nil
+	call.sent.isSent.Store(true)
+	b.lastSendTime, call.sendTime, call.progressTime, call.retryTime = now, now, 0, 0
 	if !b.isWatched {
 		b.isWatched = true
 		b.wakeSupervisor()
 	}
-	b.sendAttemptAndUnlock(true)
+	call.sendAttemptAndUnlock(true)
 }
 
-// sendAttemptAndUnlock asks for the batch in flight. Only its first attempt uses witnesses.
-func (b *snapshotBatcher) sendAttemptAndUnlock(isFirst bool) {
-	b.attempt++
-	attempt, target := b.attempt, b.client.leaders.get()
-	b.target, b.phase = target, phaseSent
-	b.witnesses.begin(b.client.leaders, target, isFirst)
-	witnesses := append(make([]string, 0, 4), b.witnesses.asked...)
-	b.mutex.Unlock()
-	if target.address == "" {
-		b.client.leaders.probe()
-		return
-	}
-	request := feed.Request{Since: b.latest.Load().Timestamp, HasWitnesses: len(witnesses) > 0}
-	b.startCall(attempt, target.address, metapb.MethodSnapshot, request.AppendTo(make([]byte, 0, feed.RequestLength)), b.applyReplyAndUnlock)
-	for position, address := range witnesses {
-		b.startCall(attempt, address, metapb.MethodWitness, nil, func(reply []byte, err error) {
-			b.witnesses.record(position, reply, err)
-			b.completeAndUnlock()
-		})
-	}
+func (b *snapshotBatcher) mayOverlap() bool {
+	spacing := b.client.distance.getCallSpacing()
+	return b.next.isUrgent.Load() && spacing > 0 && monotonic.Now()-b.lastSendTime >= spacing
 }
 
-// startCall passes the outcome of a call to receiveAndUnlock, with the mutex held, unless attempt is over by then.
-func (b *snapshotBatcher) startCall(attempt uint64, address string, method transport.Method, request []byte, receiveAndUnlock func([]byte, error)) {
-	callback := func(reply []byte, err error) {
-		if err == nil {
-			reply, err = metapb.OpenReply(reply)
-		}
-		b.mutex.Lock()
-		if attempt != b.attempt {
-			b.mutex.Unlock()
-			return
-		}
-		receiveAndUnlock(reply, err)
+// completeAndUnlock wakes the callers of a snapshot whose call is confirmed.
+func (b *snapshotBatcher) completeAndUnlock(snapshot *Snapshot) {
+	snapshot.view = b.latest.Load()
+	if invariant.Enabled {
+		invariant.Check(snapshot.view.Timestamp >= snapshot.minTimestamp, "I1", "snapshot %d follows timestamp %d", snapshot.view.Timestamp, snapshot.minTimestamp)
 	}
-	if err := b.client.node.GetPeer(address, transport.ClassRead).StartCall(method, request, callback); err != nil {
-		callback(nil, err)
+	b.pinned = append(b.pinned, snapshot)
+	if len(b.pinned) > b.pruneLength {
+		b.prunePins()
 	}
-}
-
-func (b *snapshotBatcher) applyReplyAndUnlock(reply []byte, err error) {
-	if errors.Is(err, metapb.ErrViewTooLarge) {
-		go b.streamView(b.attempt, b.target)
-		b.mutex.Unlock()
-		return
-	}
-	if err == nil {
-		reply, err = b.witnesses.leaderClaim.Decode(reply)
-	}
-	if err == nil {
-		// The reply holds committed state even if its sender was deposed, so it needs no confirmation to
-		// be applied. A complete view takes milliseconds to decode, and request must not block.
-		b.phase = phaseApplying
-		b.mutex.Unlock()
-		err = b.follower.ApplyReply(reply)
-		if err != nil {
-			slog.Error("cannot apply a snapshot reply", "error", err)
-		}
-		b.mutex.Lock()
-		b.latest.Store(b.follower.GetView())
-	}
-	if err != nil {
-		b.phase = phaseFailed
-		b.client.leaders.suspect(b.target)
-		b.mutex.Unlock()
-		return
-	}
-	b.phase = phaseConfirming
-	b.completeAndUnlock()
-}
-
-// completeAndUnlock wakes the batch in flight once the leader's reply is applied and confirmed.
-func (b *snapshotBatcher) completeAndUnlock() {
-	switch {
-	case b.phase == phaseConfirming && b.witnesses.isConfirmed():
-		b.witnesses.recordSuccess()
-		snapshot := b.sent
-		b.sent, snapshot.view = nil, b.latest.Load()
-		b.attempt++
-		b.pinned = append(b.pinned, snapshot)
-		if len(b.pinned) > b.pruneLength {
-			b.prunePins()
-		}
-		b.sendNextAndUnlock()
-		close(snapshot.done)
-	case b.phase == phaseConfirming && b.witnesses.pendingCount == 0:
-		b.witnesses.recordFailure()
-		b.sendAttemptAndUnlock(false)
-	default:
-		b.mutex.Unlock()
-	}
+	b.sendNextAndUnlock()
+	close(snapshot.done)
 }
 
 func (b *snapshotBatcher) prunePins() {
@@ -247,21 +205,31 @@ func (b *snapshotBatcher) getOldestPin() uint64 {
 	defer b.mutex.Unlock()
 	b.prunePins()
 	latest := b.latest.Load()
-	for _, snapshot := range b.pinned {
-		if snapshot.view.Timestamp >= latest.GCWatermark {
-			return snapshot.view.Timestamp
+	oldest, snapshots := latest.Timestamp, append(slices.Clone(b.pinned), b.next)
+	for index := range b.calls {
+		snapshots = append(snapshots, b.calls[index].sent)
+	}
+	for _, snapshot := range snapshots {
+		switch {
+		case snapshot == nil || snapshot.view != nil && snapshot.view.Timestamp < latest.GCWatermark:
+		case snapshot.pinsFloor.Load():
+			oldest = min(oldest, max(snapshot.floor, latest.GCWatermark))
+		case snapshot.view != nil:
+			oldest = min(oldest, snapshot.view.Timestamp)
 		}
 	}
-	return latest.Timestamp
+	return oldest
 }
 
-// failAll fails the waiting batches, except one whose reply is being applied.
+// failAll fails the waiting batches, except those whose reply is being applied.
 func (b *snapshotBatcher) failAll(err error) {
 	failed := []*Snapshot{b.next}
 	b.next = nil
-	if b.phase != phaseApplying {
-		failed, b.sent = append(failed, b.sent), nil
-		b.attempt++
+	for index := range b.calls {
+		if call := &b.calls[index]; call.phase != phaseApplying {
+			failed, call.sent = append(failed, call.sent), nil
+			call.attempt++
+		}
 	}
 	for _, snapshot := range failed {
 		if snapshot != nil {
@@ -278,15 +246,11 @@ func (b *snapshotBatcher) wakeSupervisor() {
 	}
 }
 
-// supervise repeats a call that failed or whose leader was replaced, and probes while one is overdue.
-// Its ticker stops when no calls are made.
+// supervise handles the calls that fail or are overdue. Its ticker stops when no calls are made.
 func (b *snapshotBatcher) supervise(ctx context.Context) {
 	ticker := time.NewTicker(watchInterval)
 	defer ticker.Stop()
-	var seenCallCount uint64
-	var seenAt, retriedAt time.Time
 	for known := b.client.leaders.get(); ; {
-		isTick := false
 		select {
 		case <-ctx.Done():
 			b.mutex.Lock()
@@ -298,38 +262,17 @@ func (b *snapshotBatcher) supervise(ctx context.Context) {
 			ticker.Reset(watchInterval)
 		case <-known.replaced:
 		case <-ticker.C:
-			isTick = true
 		}
 		known = b.client.leaders.get()
-		now := time.Now()
 		b.mutex.Lock()
-		if b.callCount != seenCallCount {
-			seenCallCount = b.callCount
-			seenAt = now
-			retriedAt = time.Time{}
-		} else if isTick && b.sent == nil {
+		if _, isAnyInFlight := b.findIdleCall(); !isAnyInFlight && monotonic.Now()-b.lastSendTime >= watchInterval/2 {
 			b.isWatched = false
 			ticker.Stop()
 		}
-		switch {
-		case b.sent == nil || b.phase == phaseApplying:
-		case now.Sub(seenAt) > snapshotTimeout:
-			b.failAll(sqlerror.Newf(pgerrcode.SystemError, "no meta leader has answered for %s", snapshotTimeout))
-		case known.address == "":
-			if isTick || retriedAt.IsZero() {
-				b.client.leaders.probe()
-			}
-		case b.phase == phaseConfirming && now.Sub(seenAt) >= watchInterval/2:
-			b.witnesses.recordFailure()
-			b.sendAttemptAndUnlock(false)
-			continue
-		case (b.phase == phaseFailed || b.target != known) && now.Sub(retriedAt) >= retryDelay:
-			retriedAt = now
-			b.sendAttemptAndUnlock(false)
-			continue
-		case now.Sub(seenAt) >= queryProbeDelay:
-			b.client.leaders.probe()
-		}
 		b.mutex.Unlock()
+		for index := range b.calls {
+			b.mutex.Lock()
+			b.calls[index].superviseAndUnlock(known)
+		}
 	}
 }

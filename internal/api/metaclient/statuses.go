@@ -21,9 +21,9 @@ type statusAnswer struct {
 
 // GetStatuses asks any member that has applied timestamp (I4), so it needs no leader. The caller
 // batches. See StatusReply for the readers that may use a pending status; the others fail with
-// SQLSTATE 72000.
-func (c *Client) GetStatuses(ctx context.Context, transactions []*metapb.TransactionRef, timestamp uint64) (*metapb.StatusReply, error) {
-	request, err := proto.Marshal(&metapb.StatusRequest{Transactions: transactions, Timestamp: timestamp})
+// SQLSTATE 72000. The reply has the required positions of groupIDs.
+func (c *Client) GetStatuses(ctx context.Context, transactions []*metapb.TransactionRef, timestamp uint64, groupIDs ...uint32) (*metapb.StatusReply, error) {
+	request, err := proto.Marshal(&metapb.StatusRequest{Transactions: transactions, Timestamp: timestamp, GroupIds: groupIDs})
 	if err != nil {
 		return nil, err
 	}

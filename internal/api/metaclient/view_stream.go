@@ -42,16 +42,16 @@ func (c *Client) streamView(ctx context.Context, source *leader, reportProgress 
 }
 
 // streamView completes an attempt whose reply was metapb.ErrViewTooLarge.
-func (b *snapshotBatcher) streamView(attempt uint64, source *leader) {
-	reply, err := b.client.streamView(b.client.ctx, source, func() {
-		b.mutex.Lock()
-		defer b.mutex.Unlock()
-		b.callCount++
+func (c *snapshotCall) streamView(attempt uint64, source *leader) {
+	reply, err := c.client.streamView(c.client.ctx, source, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.progressTime = 0
 	})
-	b.mutex.Lock()
-	if attempt != b.attempt {
-		b.mutex.Unlock()
+	c.mutex.Lock()
+	if attempt != c.attempt {
+		c.mutex.Unlock()
 		return
 	}
-	b.applyReplyAndUnlock(reply, err)
+	c.applyReplyAndUnlock(reply, err)
 }

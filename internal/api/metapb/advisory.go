@@ -10,7 +10,8 @@ import (
 // MaxAdvisoryLockCount bounds the advisory locks of a cluster. Log entries are applied with it, so it cannot change.
 const MaxAdvisoryLockCount = 100_000
 
-// TableLockPartCount marks the key of a table's lock, whose value is the table's ID.
+// TableLockPartCount marks a key whose value is the ID of a table. It guards a pause of the table's updates and,
+// at cluster version 3, a change of the table or sequence.
 const TableLockPartCount = 3
 
 // Logged calls about advisory locks.

@@ -137,7 +137,7 @@ func (x *AdvisoryLock) GetMode() storepb.LockMode {
 	return storepb.LockMode(0)
 }
 
-// AdvisoryOwner is a session that has used advisory locks.
+// AdvisoryOwner is a session that has used advisory locks or an ObjectLock.
 type AdvisoryOwner struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Meta assigns id. It is below every transaction ID, and stands for one in the lock queues.
@@ -367,10 +367,12 @@ func (x *AdvisoryVersion) GetSequence() uint64 {
 
 // AdvisoryChange releases locks, and then acquires at most one without waiting.
 type AdvisoryChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       *AdvisoryVersion       `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
-	Released      []*AdvisoryLock        `protobuf:"bytes,2,rep,name=released,proto3" json:"released,omitempty"`
-	Acquired      *AdvisoryLock          `protobuf:"bytes,3,opt,name=acquired,proto3" json:"acquired,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Version  *AdvisoryVersion       `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	Released []*AdvisoryLock        `protobuf:"bytes,2,rep,name=released,proto3" json:"released,omitempty"`
+	Acquired *AdvisoryLock          `protobuf:"bytes,3,opt,name=acquired,proto3" json:"acquired,omitempty"`
+	// From cluster version 4 on, a change may instead give new states to the owner's requests for tables and sequences.
+	ObjectLocks   []*ObjectLock `protobuf:"bytes,4,rep,name=object_locks,json=objectLocks,proto3" json:"object_locks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,9 +428,18 @@ func (x *AdvisoryChange) GetAcquired() *AdvisoryLock {
 	return nil
 }
 
+func (x *AdvisoryChange) GetObjectLocks() []*ObjectLock {
+	if x != nil {
+		return x.ObjectLocks
+	}
+	return nil
+}
+
 type AdvisoryReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Result        AdvisoryResult         `protobuf:"varint,1,opt,name=result,proto3,enum=ordex.meta.AdvisoryResult" json:"result,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For object_locks, result is APPLIED if the first is granted, and timestamp is the latest one.
+	Result        AdvisoryResult `protobuf:"varint,1,opt,name=result,proto3,enum=ordex.meta.AdvisoryResult" json:"result,omitempty"`
+	Timestamp     uint64         `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -470,12 +481,19 @@ func (x *AdvisoryReply) GetResult() AdvisoryResult {
 	return AdvisoryResult_ADVISORY_RESULT_BLOCKED
 }
 
+func (x *AdvisoryReply) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 var File_internal_api_metapb_advisory_proto protoreflect.FileDescriptor
 
 const file_internal_api_metapb_advisory_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/api/metapb/advisory.proto\x12\n" +
-	"ordex.meta\x1a internal/api/storepb/store.proto\"n\n" +
+	"ordex.meta\x1a&internal/api/metapb/object_locks.proto\x1a internal/api/storepb/store.proto\"n\n" +
 	"\fAdvisoryLock\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x03R\x05value\x12\x1d\n" +
 	"\n" +
@@ -496,13 +514,15 @@ const file_internal_api_metapb_advisory_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\"H\n" +
 	"\x0fAdvisoryVersion\x12\x19\n" +
 	"\bowner_id\x18\x01 \x01(\x04R\aownerId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xb3\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xee\x01\n" +
 	"\x0eAdvisoryChange\x125\n" +
 	"\aversion\x18\x01 \x01(\v2\x1b.ordex.meta.AdvisoryVersionR\aversion\x124\n" +
 	"\breleased\x18\x02 \x03(\v2\x18.ordex.meta.AdvisoryLockR\breleased\x124\n" +
-	"\bacquired\x18\x03 \x01(\v2\x18.ordex.meta.AdvisoryLockR\bacquired\"C\n" +
+	"\bacquired\x18\x03 \x01(\v2\x18.ordex.meta.AdvisoryLockR\bacquired\x129\n" +
+	"\fobject_locks\x18\x04 \x03(\v2\x16.ordex.meta.ObjectLockR\vobjectLocks\"a\n" +
 	"\rAdvisoryReply\x122\n" +
-	"\x06result\x18\x01 \x01(\x0e2\x1a.ordex.meta.AdvisoryResultR\x06result*\x87\x01\n" +
+	"\x06result\x18\x01 \x01(\x0e2\x1a.ordex.meta.AdvisoryResultR\x06result\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp*\x87\x01\n" +
 	"\x0eAdvisoryResult\x12\x1b\n" +
 	"\x17ADVISORY_RESULT_BLOCKED\x10\x00\x12\x1b\n" +
 	"\x17ADVISORY_RESULT_APPLIED\x10\x01\x12\x18\n" +
@@ -533,6 +553,7 @@ var file_internal_api_metapb_advisory_proto_goTypes = []any{
 	(*AdvisoryChange)(nil),   // 6: ordex.meta.AdvisoryChange
 	(*AdvisoryReply)(nil),    // 7: ordex.meta.AdvisoryReply
 	(storepb.LockMode)(0),    // 8: ordex.store.LockMode
+	(*ObjectLock)(nil),       // 9: ordex.meta.ObjectLock
 }
 var file_internal_api_metapb_advisory_proto_depIdxs = []int32{
 	8, // 0: ordex.meta.AdvisoryLock.mode:type_name -> ordex.store.LockMode
@@ -541,12 +562,13 @@ var file_internal_api_metapb_advisory_proto_depIdxs = []int32{
 	5, // 3: ordex.meta.AdvisoryChange.version:type_name -> ordex.meta.AdvisoryVersion
 	1, // 4: ordex.meta.AdvisoryChange.released:type_name -> ordex.meta.AdvisoryLock
 	1, // 5: ordex.meta.AdvisoryChange.acquired:type_name -> ordex.meta.AdvisoryLock
-	0, // 6: ordex.meta.AdvisoryReply.result:type_name -> ordex.meta.AdvisoryResult
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	9, // 6: ordex.meta.AdvisoryChange.object_locks:type_name -> ordex.meta.ObjectLock
+	0, // 7: ordex.meta.AdvisoryReply.result:type_name -> ordex.meta.AdvisoryResult
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_advisory_proto_init() }
@@ -554,6 +576,7 @@ func file_internal_api_metapb_advisory_proto_init() {
 	if File_internal_api_metapb_advisory_proto != nil {
 		return
 	}
+	file_internal_api_metapb_object_locks_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -615,7 +615,7 @@ type UpdateJobRequest struct {
 	// expected_round goes with expected_state.
 	ExpectedRound uint32 `protobuf:"varint,12,opt,name=expected_round,json=expectedRound,proto3" json:"expected_round,omitempty"`
 	StartsRound   bool   `protobuf:"varint,13,opt,name=starts_round,json=startsRound,proto3" json:"starts_round,omitempty"`
-	// expected_parts_digest, unless 0, is the DigestItems of the job's parts. It needs cluster version 3.
+	// expected_parts_digest, unless 0, is the DigestItems of the job's parts.
 	ExpectedPartsDigest uint64 `protobuf:"fixed64,14,opt,name=expected_parts_digest,json=expectedPartsDigest,proto3" json:"expected_parts_digest,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache

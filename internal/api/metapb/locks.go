@@ -20,7 +20,7 @@ const (
 // MethodGetLastWrite stands in for a table lock: LastWriteRequest; LastWriteReply.
 const MethodGetLastWrite transport.Method = 123
 
-// MethodConfirmStatuses is MethodGetStatuses on a confirmed leader, from version.Integrity on. An abort has no timestamp, so
+// MethodConfirmStatuses is MethodGetStatuses on a confirmed leader. An abort has no timestamp, so
 // no other member can tell that a transaction still has its locks.
 const MethodConfirmStatuses transport.Method = 128
 
@@ -50,14 +50,11 @@ func (r *StatusReply) ListResolutions(records []*storepb.Transaction) (resolutio
 
 // GetTypeName returns pg_locks.locktype.
 func (s *LockStatus) GetTypeName() string {
-	if s.AdvisoryLock.GetPartCount() == TableLockPartCount {
-		return TableLockTypeName
+	if s.ObjectId != 0 || s.AdvisoryLock.GetPartCount() == TableLockPartCount {
+		return "relation"
 	}
 	if s.AdvisoryLock != nil {
 		return "advisory"
 	}
 	return "transactionid"
 }
-
-// TableLockTypeName is what GetTypeName gives for the lock of a table or a sequence.
-const TableLockTypeName = "relation"

@@ -564,11 +564,16 @@ func (x *LockListReply) GetLocks() []*LockStatus {
 type LockStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Owner *LockOwner             `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
-	// advisory_lock is absent for row locks.
+	// advisory_lock is absent for other locks.
 	AdvisoryLock *AdvisoryLock `protobuf:"bytes,2,opt,name=advisory_lock,json=advisoryLock,proto3" json:"advisory_lock,omitempty"`
 	// wait_time is when the wait began, in microseconds since the Unix epoch, or 0 for a granted lock.
-	WaitTime      int64        `protobuf:"varint,3,opt,name=wait_time,json=waitTime,proto3" json:"wait_time,omitempty"`
-	Blockers      []*LockOwner `protobuf:"bytes,4,rep,name=blockers,proto3" json:"blockers,omitempty"`
+	WaitTime int64        `protobuf:"varint,3,opt,name=wait_time,json=waitTime,proto3" json:"wait_time,omitempty"`
+	Blockers []*LockOwner `protobuf:"bytes,4,rep,name=blockers,proto3" json:"blockers,omitempty"`
+	// object_id is 0 unless this is the lock of a table or a sequence, from cluster version 4 on.
+	ObjectId   uint32         `protobuf:"varint,5,opt,name=object_id,json=objectId,proto3" json:"object_id,omitempty"`
+	ObjectMode ObjectLockMode `protobuf:"varint,6,opt,name=object_mode,json=objectMode,proto3,enum=ordex.meta.ObjectLockMode" json:"object_mode,omitempty"`
+	// key is that of a wait for a row lock.
+	Key           []byte `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -631,6 +636,27 @@ func (x *LockStatus) GetBlockers() []*LockOwner {
 	return nil
 }
 
+func (x *LockStatus) GetObjectId() uint32 {
+	if x != nil {
+		return x.ObjectId
+	}
+	return 0
+}
+
+func (x *LockStatus) GetObjectMode() ObjectLockMode {
+	if x != nil {
+		return x.ObjectMode
+	}
+	return ObjectLockMode_OBJECT_LOCK_MODE_READ
+}
+
+func (x *LockStatus) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 // LockOwner has a transaction_id unless it is an AdvisoryOwner. Meta knows the process_id only of the latter.
 type LockOwner struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -689,7 +715,7 @@ var File_internal_api_metapb_locks_proto protoreflect.FileDescriptor
 const file_internal_api_metapb_locks_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/api/metapb/locks.proto\x12\n" +
-	"ordex.meta\x1a\"internal/api/metapb/advisory.proto\x1a internal/api/storepb/store.proto\"\xd6\x03\n" +
+	"ordex.meta\x1a\"internal/api/metapb/advisory.proto\x1a&internal/api/metapb/object_locks.proto\x1a internal/api/storepb/store.proto\"\xd6\x03\n" +
 	"\x0fLockWaitRequest\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.ordex.store.TransactionR\vtransaction\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12)\n" +
@@ -721,13 +747,17 @@ const file_internal_api_metapb_locks_proto_rawDesc = "" +
 	"\x0fLockListRequest\x12)\n" +
 	"\x10includes_granted\x18\x01 \x01(\bR\x0fincludesGranted\"=\n" +
 	"\rLockListReply\x12,\n" +
-	"\x05locks\x18\x01 \x03(\v2\x16.ordex.meta.LockStatusR\x05locks\"\xc8\x01\n" +
+	"\x05locks\x18\x01 \x03(\v2\x16.ordex.meta.LockStatusR\x05locks\"\xb4\x02\n" +
 	"\n" +
 	"LockStatus\x12+\n" +
 	"\x05owner\x18\x01 \x01(\v2\x15.ordex.meta.LockOwnerR\x05owner\x12=\n" +
 	"\radvisory_lock\x18\x02 \x01(\v2\x18.ordex.meta.AdvisoryLockR\fadvisoryLock\x12\x1b\n" +
 	"\twait_time\x18\x03 \x01(\x03R\bwaitTime\x121\n" +
-	"\bblockers\x18\x04 \x03(\v2\x15.ordex.meta.LockOwnerR\bblockers\"Q\n" +
+	"\bblockers\x18\x04 \x03(\v2\x15.ordex.meta.LockOwnerR\bblockers\x12\x1b\n" +
+	"\tobject_id\x18\x05 \x01(\rR\bobjectId\x12;\n" +
+	"\vobject_mode\x18\x06 \x01(\x0e2\x1a.ordex.meta.ObjectLockModeR\n" +
+	"objectMode\x12\x10\n" +
+	"\x03key\x18\a \x01(\fR\x03key\"Q\n" +
 	"\tLockOwner\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x05R\tprocessId\x12%\n" +
@@ -770,6 +800,7 @@ var file_internal_api_metapb_locks_proto_goTypes = []any{
 	(*storepb.LockHolder)(nil),  // 13: ordex.store.LockHolder
 	(*AdvisoryLock)(nil),        // 14: ordex.meta.AdvisoryLock
 	(*storepb.Resolution)(nil),  // 15: ordex.store.Resolution
+	(ObjectLockMode)(0),         // 16: ordex.meta.ObjectLockMode
 }
 var file_internal_api_metapb_locks_proto_depIdxs = []int32{
 	11, // 0: ordex.meta.LockWaitRequest.transaction:type_name -> ordex.store.Transaction
@@ -785,11 +816,12 @@ var file_internal_api_metapb_locks_proto_depIdxs = []int32{
 	10, // 10: ordex.meta.LockStatus.owner:type_name -> ordex.meta.LockOwner
 	14, // 11: ordex.meta.LockStatus.advisory_lock:type_name -> ordex.meta.AdvisoryLock
 	10, // 12: ordex.meta.LockStatus.blockers:type_name -> ordex.meta.LockOwner
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	16, // 13: ordex.meta.LockStatus.object_mode:type_name -> ordex.meta.ObjectLockMode
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_locks_proto_init() }
@@ -798,6 +830,7 @@ func file_internal_api_metapb_locks_proto_init() {
 		return
 	}
 	file_internal_api_metapb_advisory_proto_init()
+	file_internal_api_metapb_object_locks_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

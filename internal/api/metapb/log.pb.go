@@ -87,9 +87,12 @@ type Update struct {
 	// range_edits is encoded by rangemap.AppendEdits.
 	RangeEdits []byte `protobuf:"bytes,8,opt,name=range_edits,json=rangeEdits,proto3" json:"range_edits,omitempty"`
 	// settings is absent if they are unchanged.
-	Settings      *DatabaseSettings `protobuf:"bytes,12,opt,name=settings,proto3" json:"settings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Settings *DatabaseSettings `protobuf:"bytes,12,opt,name=settings,proto3" json:"settings,omitempty"`
+	// From cluster version 4 on, announcements has the strong locks whose state has changed at announcement_version.
+	AnnouncementVersion uint64        `protobuf:"varint,30,opt,name=announcement_version,json=announcementVersion,proto3" json:"announcement_version,omitempty"`
+	Announcements       []*ObjectLock `protobuf:"bytes,31,rep,name=announcements,proto3" json:"announcements,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
@@ -181,6 +184,20 @@ func (x *Update) GetRangeEdits() []byte {
 func (x *Update) GetSettings() *DatabaseSettings {
 	if x != nil {
 		return x.Settings
+	}
+	return nil
+}
+
+func (x *Update) GetAnnouncementVersion() uint64 {
+	if x != nil {
+		return x.AnnouncementVersion
+	}
+	return 0
+}
+
+func (x *Update) GetAnnouncements() []*ObjectLock {
+	if x != nil {
+		return x.Announcements
 	}
 	return nil
 }
@@ -621,6 +638,51 @@ func (x *BeginMovesReply) GetMoveIds() []uint64 {
 	return nil
 }
 
+// RecordFilledGroupsCommand says that the groups up to last_group_id have received their share of the ranges.
+type RecordFilledGroupsCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LastGroupId   uint32                 `protobuf:"varint,1,opt,name=last_group_id,json=lastGroupId,proto3" json:"last_group_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordFilledGroupsCommand) Reset() {
+	*x = RecordFilledGroupsCommand{}
+	mi := &file_internal_api_metapb_log_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordFilledGroupsCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordFilledGroupsCommand) ProtoMessage() {}
+
+func (x *RecordFilledGroupsCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_log_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordFilledGroupsCommand.ProtoReflect.Descriptor instead.
+func (*RecordFilledGroupsCommand) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RecordFilledGroupsCommand) GetLastGroupId() uint32 {
+	if x != nil {
+		return x.LastGroupId
+	}
+	return 0
+}
+
 // StepMoveCommand decides or ends a move.
 type StepMoveCommand struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -633,7 +695,7 @@ type StepMoveCommand struct {
 
 func (x *StepMoveCommand) Reset() {
 	*x = StepMoveCommand{}
-	mi := &file_internal_api_metapb_log_proto_msgTypes[9]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +707,7 @@ func (x *StepMoveCommand) String() string {
 func (*StepMoveCommand) ProtoMessage() {}
 
 func (x *StepMoveCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_log_proto_msgTypes[9]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +720,7 @@ func (x *StepMoveCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepMoveCommand.ProtoReflect.Descriptor instead.
 func (*StepMoveCommand) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{9}
+	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StepMoveCommand) GetMoveId() uint64 {
@@ -686,7 +748,7 @@ type GroupResolution struct {
 
 func (x *GroupResolution) Reset() {
 	*x = GroupResolution{}
-	mi := &file_internal_api_metapb_log_proto_msgTypes[10]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +760,7 @@ func (x *GroupResolution) String() string {
 func (*GroupResolution) ProtoMessage() {}
 
 func (x *GroupResolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_log_proto_msgTypes[10]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +773,7 @@ func (x *GroupResolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupResolution.ProtoReflect.Descriptor instead.
 func (*GroupResolution) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{10}
+	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupResolution) GetPosition() *Position {
@@ -728,7 +790,7 @@ func (x *GroupResolution) GetTimestamp() uint64 {
 	return 0
 }
 
-// CollectGarbageCommand raises the GC watermark and drops what it has passed (I5).
+// CollectGarbageCommand raises the watermarks and drops what they have passed (I5).
 type CollectGarbageCommand struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	GcWatermark uint64                 `protobuf:"varint,1,opt,name=gc_watermark,json=gcWatermark,proto3" json:"gc_watermark,omitempty"`
@@ -736,13 +798,17 @@ type CollectGarbageCommand struct {
 	// The command examines at most max_record_count transaction records, from start on. 0 means all.
 	MaxRecordCount uint32        `protobuf:"varint,3,opt,name=max_record_count,json=maxRecordCount,proto3" json:"max_record_count,omitempty"`
 	Start          *RecordCursor `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// record_watermark is 0 below cluster version 4.
+	RecordWatermark uint64 `protobuf:"varint,5,opt,name=record_watermark,json=recordWatermark,proto3" json:"record_watermark,omitempty"`
+	// samples_clock takes a timestamp, so that the commit clock of an idle cluster gets a sample. It needs cluster version 4.
+	SamplesClock  bool `protobuf:"varint,6,opt,name=samples_clock,json=samplesClock,proto3" json:"samples_clock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CollectGarbageCommand) Reset() {
 	*x = CollectGarbageCommand{}
-	mi := &file_internal_api_metapb_log_proto_msgTypes[11]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +820,7 @@ func (x *CollectGarbageCommand) String() string {
 func (*CollectGarbageCommand) ProtoMessage() {}
 
 func (x *CollectGarbageCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_log_proto_msgTypes[11]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +833,7 @@ func (x *CollectGarbageCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageCommand.ProtoReflect.Descriptor instead.
 func (*CollectGarbageCommand) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{11}
+	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CollectGarbageCommand) GetGcWatermark() uint64 {
@@ -798,6 +864,20 @@ func (x *CollectGarbageCommand) GetStart() *RecordCursor {
 	return nil
 }
 
+func (x *CollectGarbageCommand) GetRecordWatermark() uint64 {
+	if x != nil {
+		return x.RecordWatermark
+	}
+	return 0
+}
+
+func (x *CollectGarbageCommand) GetSamplesClock() bool {
+	if x != nil {
+		return x.SamplesClock
+	}
+	return false
+}
+
 // RecordCursor is a position among the transaction records. The zero value is both the start and the end.
 type RecordCursor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -809,7 +889,7 @@ type RecordCursor struct {
 
 func (x *RecordCursor) Reset() {
 	*x = RecordCursor{}
-	mi := &file_internal_api_metapb_log_proto_msgTypes[12]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +901,7 @@ func (x *RecordCursor) String() string {
 func (*RecordCursor) ProtoMessage() {}
 
 func (x *RecordCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_log_proto_msgTypes[12]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +914,7 @@ func (x *RecordCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordCursor.ProtoReflect.Descriptor instead.
 func (*RecordCursor) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{12}
+	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecordCursor) GetTimestamp() uint64 {
@@ -860,7 +940,7 @@ type GroupProgress struct {
 	// The required position has been past the resolution of commits up to resolved since resolved_at.
 	Resolved   uint64 `protobuf:"varint,3,opt,name=resolved,proto3" json:"resolved,omitempty"`
 	ResolvedAt uint64 `protobuf:"varint,4,opt,name=resolved_at,json=resolvedAt,proto3" json:"resolved_at,omitempty"`
-	// forgettable takes the value of resolved when the GC watermark reaches resolved_at.
+	// forgettable takes the value of resolved when either watermark reaches resolved_at.
 	Forgettable   uint64 `protobuf:"varint,5,opt,name=forgettable,proto3" json:"forgettable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -868,7 +948,7 @@ type GroupProgress struct {
 
 func (x *GroupProgress) Reset() {
 	*x = GroupProgress{}
-	mi := &file_internal_api_metapb_log_proto_msgTypes[13]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +960,7 @@ func (x *GroupProgress) String() string {
 func (*GroupProgress) ProtoMessage() {}
 
 func (x *GroupProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_log_proto_msgTypes[13]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +973,7 @@ func (x *GroupProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupProgress.ProtoReflect.Descriptor instead.
 func (*GroupProgress) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{13}
+	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupProgress) GetGroupId() uint32 {
@@ -931,7 +1011,7 @@ func (x *GroupProgress) GetForgettable() uint64 {
 	return 0
 }
 
-// TransactionRecords holds records by column, since a long pin can accumulate millions.
+// TransactionRecords holds records by column, since there can be millions.
 type TransactionRecords struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Ids         []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
@@ -939,14 +1019,16 @@ type TransactionRecords struct {
 	Outcomes    []Outcome              `protobuf:"varint,3,rep,packed,name=outcomes,proto3,enum=ordex.meta.Outcome" json:"outcomes,omitempty"`
 	GroupCounts []uint32               `protobuf:"varint,4,rep,packed,name=group_counts,json=groupCounts,proto3" json:"group_counts,omitempty"`
 	// group_ids concatenates the groups of all records.
-	GroupIds      []uint32 `protobuf:"varint,5,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	GroupIds []uint32 `protobuf:"varint,5,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	// is_short_lived marks the records that need not wait for the GC watermark. It is empty if there is none.
+	IsShortLived  []bool `protobuf:"varint,6,rep,packed,name=is_short_lived,json=isShortLived,proto3" json:"is_short_lived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TransactionRecords) Reset() {
 	*x = TransactionRecords{}
-	mi := &file_internal_api_metapb_log_proto_msgTypes[14]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1040,7 @@ func (x *TransactionRecords) String() string {
 func (*TransactionRecords) ProtoMessage() {}
 
 func (x *TransactionRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_log_proto_msgTypes[14]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1053,7 @@ func (x *TransactionRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecords.ProtoReflect.Descriptor instead.
 func (*TransactionRecords) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{14}
+	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TransactionRecords) GetIds() []uint64 {
@@ -1009,6 +1091,13 @@ func (x *TransactionRecords) GetGroupIds() []uint32 {
 	return nil
 }
 
+func (x *TransactionRecords) GetIsShortLived() []bool {
+	if x != nil {
+		return x.IsShortLived
+	}
+	return nil
+}
+
 // Checkpoint is the whole state machine.
 type Checkpoint struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1031,17 +1120,25 @@ type Checkpoint struct {
 	// range_floors maps an index ID to the range count below which nothing merges automatically.
 	RangeFloors map[uint32]uint64 `protobuf:"bytes,14,rep,name=range_floors,json=rangeFloors,proto3" json:"range_floors,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// last_writes maps a table ID to the timestamp of the last commit that used the table.
-	LastWrites     map[uint32]uint64 `protobuf:"bytes,15,rep,name=last_writes,json=lastWrites,proto3" json:"last_writes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	AdvisoryLocks  *AdvisoryTable    `protobuf:"bytes,25,opt,name=advisory_locks,json=advisoryLocks,proto3" json:"advisory_locks,omitempty"`
-	Jobs           []*JobRecord      `protobuf:"bytes,30,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	ClusterVersion uint32            `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	LastWrites        map[uint32]uint64 `protobuf:"bytes,15,rep,name=last_writes,json=lastWrites,proto3" json:"last_writes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	AdvisoryLocks     *AdvisoryTable    `protobuf:"bytes,25,opt,name=advisory_locks,json=advisoryLocks,proto3" json:"advisory_locks,omitempty"`
+	ObjectLocks       *ObjectLockTable  `protobuf:"bytes,26,opt,name=object_locks,json=objectLocks,proto3" json:"object_locks,omitempty"`
+	Jobs              []*JobRecord      `protobuf:"bytes,30,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	ClusterVersion    uint32            `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	LastFilledGroupId uint32            `protobuf:"varint,50,opt,name=last_filled_group_id,json=lastFilledGroupId,proto3" json:"last_filled_group_id,omitempty"`
+	// These exist from cluster version 4 on.
+	ChangeLog          *ChangeLog           `protobuf:"bytes,60,opt,name=change_log,json=changeLog,proto3" json:"change_log,omitempty"`
+	History            *History             `protobuf:"bytes,61,opt,name=history,proto3" json:"history,omitempty"`
+	RecordWatermark    uint64               `protobuf:"varint,62,opt,name=record_watermark,json=recordWatermark,proto3" json:"record_watermark,omitempty"`
+	SerializableWrites []*SerializableWrite `protobuf:"bytes,70,rep,name=serializable_writes,json=serializableWrites,proto3" json:"serializable_writes,omitempty"`
+	Recovery           *Recovery            `protobuf:"bytes,80,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_api_metapb_log_proto_msgTypes[15]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1150,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_log_proto_msgTypes[15]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1163,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{15}
+	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Checkpoint) GetApplied() *Position {
@@ -1188,6 +1285,13 @@ func (x *Checkpoint) GetAdvisoryLocks() *AdvisoryTable {
 	return nil
 }
 
+func (x *Checkpoint) GetObjectLocks() *ObjectLockTable {
+	if x != nil {
+		return x.ObjectLocks
+	}
+	return nil
+}
+
 func (x *Checkpoint) GetJobs() []*JobRecord {
 	if x != nil {
 		return x.Jobs
@@ -1202,12 +1306,107 @@ func (x *Checkpoint) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *Checkpoint) GetLastFilledGroupId() uint32 {
+	if x != nil {
+		return x.LastFilledGroupId
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetChangeLog() *ChangeLog {
+	if x != nil {
+		return x.ChangeLog
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetRecordWatermark() uint64 {
+	if x != nil {
+		return x.RecordWatermark
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetSerializableWrites() []*SerializableWrite {
+	if x != nil {
+		return x.SerializableWrites
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+// SerializableWrite is a write against which later SERIALIZABLE commits are validated.
+type SerializableWrite struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp     uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Keys          *IndexAccess           `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SerializableWrite) Reset() {
+	*x = SerializableWrite{}
+	mi := &file_internal_api_metapb_log_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SerializableWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SerializableWrite) ProtoMessage() {}
+
+func (x *SerializableWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_log_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SerializableWrite.ProtoReflect.Descriptor instead.
+func (*SerializableWrite) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SerializableWrite) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *SerializableWrite) GetKeys() *IndexAccess {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 var File_internal_api_metapb_log_proto protoreflect.FileDescriptor
 
 const file_internal_api_metapb_log_proto_rawDesc = "" +
 	"\n" +
 	"\x1dinternal/api/metapb/log.proto\x12\n" +
-	"ordex.meta\x1a\"internal/api/metapb/advisory.proto\x1a\x1einternal/api/metapb/jobs.proto\x1a!internal/api/metapb/records.proto\x1a*internal/api/replicationpb/placement.proto\x1a\"internal/api/storepb/control.proto\"\x94\x03\n" +
+	"ordex.meta\x1a\"internal/api/metapb/advisory.proto\x1a!internal/api/metapb/changes.proto\x1a!internal/api/metapb/history.proto\x1a\x1einternal/api/metapb/jobs.proto\x1a&internal/api/metapb/object_locks.proto\x1a!internal/api/metapb/records.proto\x1a\"internal/api/metapb/recovery.proto\x1a*internal/api/replicationpb/placement.proto\x1a\"internal/api/storepb/control.proto\"\x85\x04\n" +
 	"\x06Update\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x126\n" +
 	"\x06groups\x18\x02 \x03(\v2\x1e.ordex.replication.GroupRecordR\x06groups\x12)\n" +
@@ -1218,7 +1417,9 @@ const file_internal_api_metapb_log_proto_rawDesc = "" +
 	"\x11dropped_table_ids\x18\a \x03(\rR\x0fdroppedTableIds\x12\x1f\n" +
 	"\vrange_edits\x18\b \x01(\fR\n" +
 	"rangeEdits\x128\n" +
-	"\bsettings\x18\f \x01(\v2\x1c.ordex.meta.DatabaseSettingsR\bsettings\"k\n" +
+	"\bsettings\x18\f \x01(\v2\x1c.ordex.meta.DatabaseSettingsR\bsettings\x121\n" +
+	"\x14announcement_version\x18\x1e \x01(\x04R\x13announcementVersion\x12<\n" +
+	"\rannouncements\x18\x1f \x03(\v2\x16.ordex.meta.ObjectLockR\rannouncements\"k\n" +
 	"\x10BootstrapCommand\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x128\n" +
@@ -1249,18 +1450,22 @@ const file_internal_api_metapb_log_proto_rawDesc = "" +
 	"\x05moves\x18\x01 \x03(\v2\x11.ordex.store.MoveR\x05moves\x12\x1c\n" +
 	"\tautomatic\x18\x02 \x01(\bR\tautomatic\",\n" +
 	"\x0fBeginMovesReply\x12\x19\n" +
-	"\bmove_ids\x18\x01 \x03(\x04R\amoveIds\"^\n" +
+	"\bmove_ids\x18\x01 \x03(\x04R\amoveIds\"?\n" +
+	"\x19RecordFilledGroupsCommand\x12\"\n" +
+	"\rlast_group_id\x18\x01 \x01(\rR\vlastGroupId\"^\n" +
 	"\x0fStepMoveCommand\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x122\n" +
 	"\tpositions\x18\x02 \x03(\v2\x14.ordex.meta.PositionR\tpositions\"a\n" +
 	"\x0fGroupResolution\x120\n" +
 	"\bposition\x18\x01 \x01(\v2\x14.ordex.meta.PositionR\bposition\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xd3\x01\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xa3\x02\n" +
 	"\x15CollectGarbageCommand\x12!\n" +
 	"\fgc_watermark\x18\x01 \x01(\x04R\vgcWatermark\x12=\n" +
 	"\vresolutions\x18\x02 \x03(\v2\x1b.ordex.meta.GroupResolutionR\vresolutions\x12(\n" +
 	"\x10max_record_count\x18\x03 \x01(\rR\x0emaxRecordCount\x12.\n" +
-	"\x05start\x18\x04 \x01(\v2\x18.ordex.meta.RecordCursorR\x05start\"S\n" +
+	"\x05start\x18\x04 \x01(\v2\x18.ordex.meta.RecordCursorR\x05start\x12)\n" +
+	"\x10record_watermark\x18\x05 \x01(\x04R\x0frecordWatermark\x12#\n" +
+	"\rsamples_clock\x18\x06 \x01(\bR\fsamplesClock\"S\n" +
 	"\fRecordCursor\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\x06R\rtransactionId\"\xaa\x01\n" +
@@ -1271,7 +1476,7 @@ const file_internal_api_metapb_log_proto_rawDesc = "" +
 	"\bresolved\x18\x03 \x01(\x04R\bresolved\x12\x1f\n" +
 	"\vresolved_at\x18\x04 \x01(\x04R\n" +
 	"resolvedAt\x12 \n" +
-	"\vforgettable\x18\x05 \x01(\x04R\vforgettable\"\xb7\x01\n" +
+	"\vforgettable\x18\x05 \x01(\x04R\vforgettable\"\xdd\x01\n" +
 	"\x12TransactionRecords\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1e\n" +
 	"\n" +
@@ -1279,8 +1484,8 @@ const file_internal_api_metapb_log_proto_rawDesc = "" +
 	"timestamps\x12/\n" +
 	"\boutcomes\x18\x03 \x03(\x0e2\x13.ordex.meta.OutcomeR\boutcomes\x12!\n" +
 	"\fgroup_counts\x18\x04 \x03(\rR\vgroupCounts\x12\x1b\n" +
-	"\tgroup_ids\x18\x05 \x03(\rR\bgroupIds\"\xe3\n" +
-	"\n" +
+	"\tgroup_ids\x18\x05 \x03(\rR\bgroupIds\x12$\n" +
+	"\x0eis_short_lived\x18\x06 \x03(\bR\fisShortLived\"\xe6\r\n" +
 	"\n" +
 	"Checkpoint\x12.\n" +
 	"\aapplied\x18\x01 \x01(\v2\x14.ordex.meta.PositionR\aapplied\x12\x1d\n" +
@@ -1303,9 +1508,17 @@ const file_internal_api_metapb_log_proto_rawDesc = "" +
 	"\frange_floors\x18\x0e \x03(\v2'.ordex.meta.Checkpoint.RangeFloorsEntryR\vrangeFloors\x12G\n" +
 	"\vlast_writes\x18\x0f \x03(\v2&.ordex.meta.Checkpoint.LastWritesEntryR\n" +
 	"lastWrites\x12@\n" +
-	"\x0eadvisory_locks\x18\x19 \x01(\v2\x19.ordex.meta.AdvisoryTableR\radvisoryLocks\x12)\n" +
+	"\x0eadvisory_locks\x18\x19 \x01(\v2\x19.ordex.meta.AdvisoryTableR\radvisoryLocks\x12>\n" +
+	"\fobject_locks\x18\x1a \x01(\v2\x1b.ordex.meta.ObjectLockTableR\vobjectLocks\x12)\n" +
 	"\x04jobs\x18\x1e \x03(\v2\x15.ordex.meta.JobRecordR\x04jobs\x12'\n" +
-	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\x1a;\n" +
+	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\x12/\n" +
+	"\x14last_filled_group_id\x182 \x01(\rR\x11lastFilledGroupId\x124\n" +
+	"\n" +
+	"change_log\x18< \x01(\v2\x15.ordex.meta.ChangeLogR\tchangeLog\x12-\n" +
+	"\ahistory\x18= \x01(\v2\x13.ordex.meta.HistoryR\ahistory\x12)\n" +
+	"\x10record_watermark\x18> \x01(\x04R\x0frecordWatermark\x12N\n" +
+	"\x13serializable_writes\x18F \x03(\v2\x1d.ordex.meta.SerializableWriteR\x12serializableWrites\x120\n" +
+	"\brecovery\x18P \x01(\v2\x14.ordex.meta.RecoveryR\brecovery\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aE\n" +
@@ -1320,7 +1533,10 @@ const file_internal_api_metapb_log_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a=\n" +
 	"\x0fLastWritesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01*[\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"^\n" +
+	"\x11SerializableWrite\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12+\n" +
+	"\x04keys\x18\x02 \x01(\v2\x17.ordex.meta.IndexAccessR\x04keys*[\n" +
 	"\tMovePhase\x12\x1b\n" +
 	"\x17MOVE_PHASE_TRANSFERRING\x10\x00\x12\x17\n" +
 	"\x13MOVE_PHASE_SWITCHED\x10\x01\x12\x18\n" +
@@ -1339,7 +1555,7 @@ func file_internal_api_metapb_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_api_metapb_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_api_metapb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_api_metapb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_api_metapb_log_proto_goTypes = []any{
 	(MovePhase)(0),                    // 0: ordex.meta.MovePhase
 	(*Update)(nil),                    // 1: ordex.meta.Update
@@ -1351,63 +1567,78 @@ var file_internal_api_metapb_log_proto_goTypes = []any{
 	(*MoveRecord)(nil),                // 7: ordex.meta.MoveRecord
 	(*BeginMovesCommand)(nil),         // 8: ordex.meta.BeginMovesCommand
 	(*BeginMovesReply)(nil),           // 9: ordex.meta.BeginMovesReply
-	(*StepMoveCommand)(nil),           // 10: ordex.meta.StepMoveCommand
-	(*GroupResolution)(nil),           // 11: ordex.meta.GroupResolution
-	(*CollectGarbageCommand)(nil),     // 12: ordex.meta.CollectGarbageCommand
-	(*RecordCursor)(nil),              // 13: ordex.meta.RecordCursor
-	(*GroupProgress)(nil),             // 14: ordex.meta.GroupProgress
-	(*TransactionRecords)(nil),        // 15: ordex.meta.TransactionRecords
-	(*Checkpoint)(nil),                // 16: ordex.meta.Checkpoint
-	nil,                               // 17: ordex.meta.Checkpoint.CountersEntry
-	nil,                               // 18: ordex.meta.Checkpoint.CounterRetirementsEntry
-	nil,                               // 19: ordex.meta.Checkpoint.DroppedIndexesEntry
-	nil,                               // 20: ordex.meta.Checkpoint.RangeFloorsEntry
-	nil,                               // 21: ordex.meta.Checkpoint.LastWritesEntry
-	(*replicationpb.GroupRecord)(nil), // 22: ordex.replication.GroupRecord
-	(*Store)(nil),                     // 23: ordex.meta.Store
-	(*Position)(nil),                  // 24: ordex.meta.Position
-	(*Table)(nil),                     // 25: ordex.meta.Table
-	(*DatabaseSettings)(nil),          // 26: ordex.meta.DatabaseSettings
-	(Membership)(0),                   // 27: ordex.meta.Membership
-	(*storepb.Move)(nil),              // 28: ordex.store.Move
-	(Outcome)(0),                      // 29: ordex.meta.Outcome
-	(*AdvisoryTable)(nil),             // 30: ordex.meta.AdvisoryTable
-	(*JobRecord)(nil),                 // 31: ordex.meta.JobRecord
+	(*RecordFilledGroupsCommand)(nil), // 10: ordex.meta.RecordFilledGroupsCommand
+	(*StepMoveCommand)(nil),           // 11: ordex.meta.StepMoveCommand
+	(*GroupResolution)(nil),           // 12: ordex.meta.GroupResolution
+	(*CollectGarbageCommand)(nil),     // 13: ordex.meta.CollectGarbageCommand
+	(*RecordCursor)(nil),              // 14: ordex.meta.RecordCursor
+	(*GroupProgress)(nil),             // 15: ordex.meta.GroupProgress
+	(*TransactionRecords)(nil),        // 16: ordex.meta.TransactionRecords
+	(*Checkpoint)(nil),                // 17: ordex.meta.Checkpoint
+	(*SerializableWrite)(nil),         // 18: ordex.meta.SerializableWrite
+	nil,                               // 19: ordex.meta.Checkpoint.CountersEntry
+	nil,                               // 20: ordex.meta.Checkpoint.CounterRetirementsEntry
+	nil,                               // 21: ordex.meta.Checkpoint.DroppedIndexesEntry
+	nil,                               // 22: ordex.meta.Checkpoint.RangeFloorsEntry
+	nil,                               // 23: ordex.meta.Checkpoint.LastWritesEntry
+	(*replicationpb.GroupRecord)(nil), // 24: ordex.replication.GroupRecord
+	(*Store)(nil),                     // 25: ordex.meta.Store
+	(*Position)(nil),                  // 26: ordex.meta.Position
+	(*Table)(nil),                     // 27: ordex.meta.Table
+	(*DatabaseSettings)(nil),          // 28: ordex.meta.DatabaseSettings
+	(*ObjectLock)(nil),                // 29: ordex.meta.ObjectLock
+	(Membership)(0),                   // 30: ordex.meta.Membership
+	(*storepb.Move)(nil),              // 31: ordex.store.Move
+	(Outcome)(0),                      // 32: ordex.meta.Outcome
+	(*AdvisoryTable)(nil),             // 33: ordex.meta.AdvisoryTable
+	(*ObjectLockTable)(nil),           // 34: ordex.meta.ObjectLockTable
+	(*JobRecord)(nil),                 // 35: ordex.meta.JobRecord
+	(*ChangeLog)(nil),                 // 36: ordex.meta.ChangeLog
+	(*History)(nil),                   // 37: ordex.meta.History
+	(*Recovery)(nil),                  // 38: ordex.meta.Recovery
+	(*IndexAccess)(nil),               // 39: ordex.meta.IndexAccess
 }
 var file_internal_api_metapb_log_proto_depIdxs = []int32{
-	22, // 0: ordex.meta.Update.groups:type_name -> ordex.replication.GroupRecord
-	23, // 1: ordex.meta.Update.stores:type_name -> ordex.meta.Store
-	24, // 2: ordex.meta.Update.required:type_name -> ordex.meta.Position
-	25, // 3: ordex.meta.Update.tables:type_name -> ordex.meta.Table
-	26, // 4: ordex.meta.Update.settings:type_name -> ordex.meta.DatabaseSettings
-	26, // 5: ordex.meta.BootstrapCommand.settings:type_name -> ordex.meta.DatabaseSettings
-	22, // 6: ordex.meta.PutGroupsCommand.groups:type_name -> ordex.replication.GroupRecord
-	27, // 7: ordex.meta.SetMembershipCommand.membership:type_name -> ordex.meta.Membership
-	28, // 8: ordex.meta.MoveRecord.move:type_name -> ordex.store.Move
-	0,  // 9: ordex.meta.MoveRecord.phase:type_name -> ordex.meta.MovePhase
-	28, // 10: ordex.meta.BeginMovesCommand.moves:type_name -> ordex.store.Move
-	24, // 11: ordex.meta.StepMoveCommand.positions:type_name -> ordex.meta.Position
-	24, // 12: ordex.meta.GroupResolution.position:type_name -> ordex.meta.Position
-	11, // 13: ordex.meta.CollectGarbageCommand.resolutions:type_name -> ordex.meta.GroupResolution
-	13, // 14: ordex.meta.CollectGarbageCommand.start:type_name -> ordex.meta.RecordCursor
-	29, // 15: ordex.meta.TransactionRecords.outcomes:type_name -> ordex.meta.Outcome
-	24, // 16: ordex.meta.Checkpoint.applied:type_name -> ordex.meta.Position
-	1,  // 17: ordex.meta.Checkpoint.view:type_name -> ordex.meta.Update
-	17, // 18: ordex.meta.Checkpoint.counters:type_name -> ordex.meta.Checkpoint.CountersEntry
-	18, // 19: ordex.meta.Checkpoint.counter_retirements:type_name -> ordex.meta.Checkpoint.CounterRetirementsEntry
-	15, // 20: ordex.meta.Checkpoint.transactions:type_name -> ordex.meta.TransactionRecords
-	14, // 21: ordex.meta.Checkpoint.group_progress:type_name -> ordex.meta.GroupProgress
-	19, // 22: ordex.meta.Checkpoint.dropped_indexes:type_name -> ordex.meta.Checkpoint.DroppedIndexesEntry
-	7,  // 23: ordex.meta.Checkpoint.moves:type_name -> ordex.meta.MoveRecord
-	20, // 24: ordex.meta.Checkpoint.range_floors:type_name -> ordex.meta.Checkpoint.RangeFloorsEntry
-	21, // 25: ordex.meta.Checkpoint.last_writes:type_name -> ordex.meta.Checkpoint.LastWritesEntry
-	30, // 26: ordex.meta.Checkpoint.advisory_locks:type_name -> ordex.meta.AdvisoryTable
-	31, // 27: ordex.meta.Checkpoint.jobs:type_name -> ordex.meta.JobRecord
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	24, // 0: ordex.meta.Update.groups:type_name -> ordex.replication.GroupRecord
+	25, // 1: ordex.meta.Update.stores:type_name -> ordex.meta.Store
+	26, // 2: ordex.meta.Update.required:type_name -> ordex.meta.Position
+	27, // 3: ordex.meta.Update.tables:type_name -> ordex.meta.Table
+	28, // 4: ordex.meta.Update.settings:type_name -> ordex.meta.DatabaseSettings
+	29, // 5: ordex.meta.Update.announcements:type_name -> ordex.meta.ObjectLock
+	28, // 6: ordex.meta.BootstrapCommand.settings:type_name -> ordex.meta.DatabaseSettings
+	24, // 7: ordex.meta.PutGroupsCommand.groups:type_name -> ordex.replication.GroupRecord
+	30, // 8: ordex.meta.SetMembershipCommand.membership:type_name -> ordex.meta.Membership
+	31, // 9: ordex.meta.MoveRecord.move:type_name -> ordex.store.Move
+	0,  // 10: ordex.meta.MoveRecord.phase:type_name -> ordex.meta.MovePhase
+	31, // 11: ordex.meta.BeginMovesCommand.moves:type_name -> ordex.store.Move
+	26, // 12: ordex.meta.StepMoveCommand.positions:type_name -> ordex.meta.Position
+	26, // 13: ordex.meta.GroupResolution.position:type_name -> ordex.meta.Position
+	12, // 14: ordex.meta.CollectGarbageCommand.resolutions:type_name -> ordex.meta.GroupResolution
+	14, // 15: ordex.meta.CollectGarbageCommand.start:type_name -> ordex.meta.RecordCursor
+	32, // 16: ordex.meta.TransactionRecords.outcomes:type_name -> ordex.meta.Outcome
+	26, // 17: ordex.meta.Checkpoint.applied:type_name -> ordex.meta.Position
+	1,  // 18: ordex.meta.Checkpoint.view:type_name -> ordex.meta.Update
+	19, // 19: ordex.meta.Checkpoint.counters:type_name -> ordex.meta.Checkpoint.CountersEntry
+	20, // 20: ordex.meta.Checkpoint.counter_retirements:type_name -> ordex.meta.Checkpoint.CounterRetirementsEntry
+	16, // 21: ordex.meta.Checkpoint.transactions:type_name -> ordex.meta.TransactionRecords
+	15, // 22: ordex.meta.Checkpoint.group_progress:type_name -> ordex.meta.GroupProgress
+	21, // 23: ordex.meta.Checkpoint.dropped_indexes:type_name -> ordex.meta.Checkpoint.DroppedIndexesEntry
+	7,  // 24: ordex.meta.Checkpoint.moves:type_name -> ordex.meta.MoveRecord
+	22, // 25: ordex.meta.Checkpoint.range_floors:type_name -> ordex.meta.Checkpoint.RangeFloorsEntry
+	23, // 26: ordex.meta.Checkpoint.last_writes:type_name -> ordex.meta.Checkpoint.LastWritesEntry
+	33, // 27: ordex.meta.Checkpoint.advisory_locks:type_name -> ordex.meta.AdvisoryTable
+	34, // 28: ordex.meta.Checkpoint.object_locks:type_name -> ordex.meta.ObjectLockTable
+	35, // 29: ordex.meta.Checkpoint.jobs:type_name -> ordex.meta.JobRecord
+	36, // 30: ordex.meta.Checkpoint.change_log:type_name -> ordex.meta.ChangeLog
+	37, // 31: ordex.meta.Checkpoint.history:type_name -> ordex.meta.History
+	18, // 32: ordex.meta.Checkpoint.serializable_writes:type_name -> ordex.meta.SerializableWrite
+	38, // 33: ordex.meta.Checkpoint.recovery:type_name -> ordex.meta.Recovery
+	39, // 34: ordex.meta.SerializableWrite.keys:type_name -> ordex.meta.IndexAccess
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_log_proto_init() }
@@ -1416,15 +1647,19 @@ func file_internal_api_metapb_log_proto_init() {
 		return
 	}
 	file_internal_api_metapb_advisory_proto_init()
+	file_internal_api_metapb_changes_proto_init()
+	file_internal_api_metapb_history_proto_init()
 	file_internal_api_metapb_jobs_proto_init()
+	file_internal_api_metapb_object_locks_proto_init()
 	file_internal_api_metapb_records_proto_init()
+	file_internal_api_metapb_recovery_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_metapb_log_proto_rawDesc), len(file_internal_api_metapb_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,6 +21,8 @@ const (
 	MethodDecideMove     transport.Method = 48 // StepMoveCommand
 	MethodEndMove        transport.Method = 49 // StepMoveCommand
 	MethodCollectGarbage transport.Method = 50 // CollectGarbageCommand
+
+	MethodRecordFilledGroups transport.Method = 153 // RecordFilledGroupsCommand, from cluster version 4 on
 )
 
 // Methods that write nothing. All but the first three go to the leader.

@@ -71,6 +71,72 @@ func (Membership) EnumDescriptor() ([]byte, []int) {
 	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{0}
 }
 
+// PreconditionKind says what the id and version of a Precondition stand for.
+type PreconditionKind int32
+
+const (
+	PreconditionKind_PRECONDITION_KIND_UNSPECIFIED PreconditionKind = 0
+	// Writers of this version of the table may commit. The commit counts as a write of the table.
+	PreconditionKind_PRECONDITION_KIND_TABLE PreconditionKind = 1
+	// At cluster version 3, a sequence gave values to the transaction, and has not been reset since. id is its lock entry, and version that entry's at the
+	// first value, or 0 if it did not exist. The commit counts as a write of the entry.
+	PreconditionKind_PRECONDITION_KIND_SEQUENCE PreconditionKind = 2
+	// The AdvisoryOwner still holds the locks that it had at this sequence.
+	PreconditionKind_PRECONDITION_KIND_ADVISORY_OWNER PreconditionKind = 3
+	// The weak lock that the gateway granted at the timestamp in version was not revoked. JoinWeakLockID gives id.
+	// The commit counts as a write of a sequence that it has locked.
+	PreconditionKind_PRECONDITION_KIND_WEAK_LOCK PreconditionKind = 4
+	// id owns the slot of a standby, whose progress is below version. The commit raises it to that. This precondition must be the first.
+	PreconditionKind_PRECONDITION_KIND_STANDBY_OWNER PreconditionKind = 30
+)
+
+// Enum value maps for PreconditionKind.
+var (
+	PreconditionKind_name = map[int32]string{
+		0:  "PRECONDITION_KIND_UNSPECIFIED",
+		1:  "PRECONDITION_KIND_TABLE",
+		2:  "PRECONDITION_KIND_SEQUENCE",
+		3:  "PRECONDITION_KIND_ADVISORY_OWNER",
+		4:  "PRECONDITION_KIND_WEAK_LOCK",
+		30: "PRECONDITION_KIND_STANDBY_OWNER",
+	}
+	PreconditionKind_value = map[string]int32{
+		"PRECONDITION_KIND_UNSPECIFIED":    0,
+		"PRECONDITION_KIND_TABLE":          1,
+		"PRECONDITION_KIND_SEQUENCE":       2,
+		"PRECONDITION_KIND_ADVISORY_OWNER": 3,
+		"PRECONDITION_KIND_WEAK_LOCK":      4,
+		"PRECONDITION_KIND_STANDBY_OWNER":  30,
+	}
+)
+
+func (x PreconditionKind) Enum() *PreconditionKind {
+	p := new(PreconditionKind)
+	*p = x
+	return p
+}
+
+func (x PreconditionKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PreconditionKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_api_metapb_records_proto_enumTypes[1].Descriptor()
+}
+
+func (PreconditionKind) Type() protoreflect.EnumType {
+	return &file_internal_api_metapb_records_proto_enumTypes[1]
+}
+
+func (x PreconditionKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PreconditionKind.Descriptor instead.
+func (PreconditionKind) EnumDescriptor() ([]byte, []int) {
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{1}
+}
+
 // Outcome is the result of a Commit. A refusal is final: the transaction never commits.
 type Outcome int32
 
@@ -80,6 +146,8 @@ const (
 	Outcome_OUTCOME_ABORTED     Outcome = 2
 	// The snapshot is below the GC watermark.
 	Outcome_OUTCOME_TOO_OLD Outcome = 3
+	// sent_at is below the record watermark, so the outcome of an earlier attempt is not known. From cluster version 4 on.
+	Outcome_OUTCOME_TOO_LATE Outcome = 21
 	// A used table, or one in the catalog change, has another version.
 	Outcome_OUTCOME_TABLE_CHANGED Outcome = 4
 	Outcome_OUTCOME_EPOCH_CHANGED Outcome = 5
@@ -91,6 +159,13 @@ const (
 	Outcome_OUTCOME_ADVISORY_LOCKS_LOST Outcome = 12
 	// A used sequence was set from rows that lack those of the transaction.
 	Outcome_OUTCOME_SEQUENCE_RESET Outcome = 13
+	// A weak lock of a table or a sequence was revoked. From cluster version 4 on.
+	Outcome_OUTCOME_LOCK_REVOKED Outcome = 14
+	// The cluster is a standby. From cluster version 4 on.
+	Outcome_OUTCOME_READ_ONLY Outcome = 30
+	// Something that a SERIALIZABLE transaction has read was written since. CommitResult.detail has the index in
+	// SerializableAccess.reads, and its timestamp is that of the refusal. From cluster version 4 on.
+	Outcome_OUTCOME_READ_CONFLICT Outcome = 20
 )
 
 // Enum value maps for Outcome.
@@ -100,24 +175,32 @@ var (
 		1:  "OUTCOME_COMMITTED",
 		2:  "OUTCOME_ABORTED",
 		3:  "OUTCOME_TOO_OLD",
+		21: "OUTCOME_TOO_LATE",
 		4:  "OUTCOME_TABLE_CHANGED",
 		5:  "OUTCOME_EPOCH_CHANGED",
 		6:  "OUTCOME_NAME_TAKEN",
 		7:  "OUTCOME_INVALID",
 		12: "OUTCOME_ADVISORY_LOCKS_LOST",
 		13: "OUTCOME_SEQUENCE_RESET",
+		14: "OUTCOME_LOCK_REVOKED",
+		30: "OUTCOME_READ_ONLY",
+		20: "OUTCOME_READ_CONFLICT",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_UNSPECIFIED":         0,
 		"OUTCOME_COMMITTED":           1,
 		"OUTCOME_ABORTED":             2,
 		"OUTCOME_TOO_OLD":             3,
+		"OUTCOME_TOO_LATE":            21,
 		"OUTCOME_TABLE_CHANGED":       4,
 		"OUTCOME_EPOCH_CHANGED":       5,
 		"OUTCOME_NAME_TAKEN":          6,
 		"OUTCOME_INVALID":             7,
 		"OUTCOME_ADVISORY_LOCKS_LOST": 12,
 		"OUTCOME_SEQUENCE_RESET":      13,
+		"OUTCOME_LOCK_REVOKED":        14,
+		"OUTCOME_READ_ONLY":           30,
+		"OUTCOME_READ_CONFLICT":       20,
 	}
 )
 
@@ -132,11 +215,11 @@ func (x Outcome) String() string {
 }
 
 func (Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_api_metapb_records_proto_enumTypes[1].Descriptor()
+	return file_internal_api_metapb_records_proto_enumTypes[2].Descriptor()
 }
 
 func (Outcome) Type() protoreflect.EnumType {
-	return &file_internal_api_metapb_records_proto_enumTypes[1]
+	return &file_internal_api_metapb_records_proto_enumTypes[2]
 }
 
 func (x Outcome) Number() protoreflect.EnumNumber {
@@ -145,7 +228,7 @@ func (x Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome.Descriptor instead.
 func (Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{1}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{2}
 }
 
 type Decision int32
@@ -187,11 +270,11 @@ func (x Decision) String() string {
 }
 
 func (Decision) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_api_metapb_records_proto_enumTypes[2].Descriptor()
+	return file_internal_api_metapb_records_proto_enumTypes[3].Descriptor()
 }
 
 func (Decision) Type() protoreflect.EnumType {
-	return &file_internal_api_metapb_records_proto_enumTypes[2]
+	return &file_internal_api_metapb_records_proto_enumTypes[3]
 }
 
 func (x Decision) Number() protoreflect.EnumNumber {
@@ -200,7 +283,7 @@ func (x Decision) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decision.Descriptor instead.
 func (Decision) EnumDescriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{2}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{3}
 }
 
 // Position is a position in a group's log. The group epoch is the high 32 bits of term.
@@ -425,10 +508,12 @@ type Table struct {
 	// Writers that used a version in [oldest_writable_version, version] may commit. 0 means version.
 	OldestWritableVersion uint64 `protobuf:"varint,6,opt,name=oldest_writable_version,json=oldestWritableVersion,proto3" json:"oldest_writable_version,omitempty"`
 	// is_object marks an entry without rows, such as a view or a role. Meta versions and names it like a table.
-	IsObject   bool        `protobuf:"varint,7,opt,name=is_object,json=isObject,proto3" json:"is_object,omitempty"`
-	WriteFence *WriteFence `protobuf:"bytes,8,opt,name=write_fence,json=writeFence,proto3" json:"write_fence,omitempty"`
+	IsObject     bool          `protobuf:"varint,7,opt,name=is_object,json=isObject,proto3" json:"is_object,omitempty"`
+	WriteBarrier *WriteBarrier `protobuf:"bytes,8,opt,name=write_barrier,json=writeBarrier,proto3" json:"write_barrier,omitempty"`
 	// implicit_names has those of the row type and of the sequences of columns. Entries from older builds lack them, and may share them.
 	ImplicitNames []string `protobuf:"bytes,9,rep,name=implicit_names,json=implicitNames,proto3" json:"implicit_names,omitempty"`
+	// is_unverified closes the table until a recovery has compared its indexes with its rows. Only meta changes it.
+	IsUnverified  bool `protobuf:"varint,80,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -512,9 +597,9 @@ func (x *Table) GetIsObject() bool {
 	return false
 }
 
-func (x *Table) GetWriteFence() *WriteFence {
+func (x *Table) GetWriteBarrier() *WriteBarrier {
 	if x != nil {
-		return x.WriteFence
+		return x.WriteBarrier
 	}
 	return nil
 }
@@ -526,33 +611,40 @@ func (x *Table) GetImplicitNames() []string {
 	return nil
 }
 
-// WriteFence tells the writers of a table to wait for its lock, which a schema change holds. Other transactions that began
+func (x *Table) GetIsUnverified() bool {
+	if x != nil {
+		return x.IsUnverified
+	}
+	return false
+}
+
+// WriteBarrier tells the writers of a table to wait for its lock, which a schema change holds. Other transactions that began
 // before it, and so may not have waited, cannot commit a use of the table.
-type WriteFence struct {
+type WriteBarrier struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransactionId uint64                 `protobuf:"fixed64,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	// Meta sets timestamp.
 	Timestamp uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// admits_writers makes the fence only ask updates to wait. It refuses no commit.
+	// admits_writers makes the barrier only ask updates to wait. It refuses no commit.
 	AdmitsWriters bool `protobuf:"varint,3,opt,name=admits_writers,json=admitsWriters,proto3" json:"admits_writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *WriteFence) Reset() {
-	*x = WriteFence{}
+func (x *WriteBarrier) Reset() {
+	*x = WriteBarrier{}
 	mi := &file_internal_api_metapb_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *WriteFence) String() string {
+func (x *WriteBarrier) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*WriteFence) ProtoMessage() {}
+func (*WriteBarrier) ProtoMessage() {}
 
-func (x *WriteFence) ProtoReflect() protoreflect.Message {
+func (x *WriteBarrier) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_api_metapb_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -564,26 +656,26 @@ func (x *WriteFence) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use WriteFence.ProtoReflect.Descriptor instead.
-func (*WriteFence) Descriptor() ([]byte, []int) {
+// Deprecated: Use WriteBarrier.ProtoReflect.Descriptor instead.
+func (*WriteBarrier) Descriptor() ([]byte, []int) {
 	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *WriteFence) GetTransactionId() uint64 {
+func (x *WriteBarrier) GetTransactionId() uint64 {
 	if x != nil {
 		return x.TransactionId
 	}
 	return 0
 }
 
-func (x *WriteFence) GetTimestamp() uint64 {
+func (x *WriteBarrier) GetTimestamp() uint64 {
 	if x != nil {
 		return x.Timestamp
 	}
 	return 0
 }
 
-func (x *WriteFence) GetAdmitsWriters() bool {
+func (x *WriteBarrier) GetAdmitsWriters() bool {
 	if x != nil {
 		return x.AdmitsWriters
 	}
@@ -684,8 +776,8 @@ type CatalogChange struct {
 	DroppedCounters        []string `protobuf:"bytes,4,rep,name=dropped_counters,json=droppedCounters,proto3" json:"dropped_counters,omitempty"`
 	// settings, if present, replace those of the previous version.
 	Settings *DatabaseSettings `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
-	// fences applies to the tables that exist and that tables does not change.
-	Fences []*FenceChange `protobuf:"bytes,10,rep,name=fences,proto3" json:"fences,omitempty"`
+	// write_barriers applies to the tables that exist and that tables does not change.
+	WriteBarriers []*WriteBarrierChange `protobuf:"bytes,10,rep,name=write_barriers,json=writeBarriers,proto3" json:"write_barriers,omitempty"`
 	// retired_counters maps counters to the next value that each must have. RetiredCounterValue is then added to each.
 	RetiredCounters map[string]uint64 `protobuf:"bytes,11,rep,name=retired_counters,json=retiredCounters,proto3" json:"retired_counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// defers_counter_deletion retires dropped_counters too, whatever their values. Both kinds are deleted when the GC watermark passes the commit.
@@ -761,9 +853,9 @@ func (x *CatalogChange) GetSettings() *DatabaseSettings {
 	return nil
 }
 
-func (x *CatalogChange) GetFences() []*FenceChange {
+func (x *CatalogChange) GetWriteBarriers() []*WriteBarrierChange {
 	if x != nil {
-		return x.Fences
+		return x.WriteBarriers
 	}
 	return nil
 }
@@ -789,33 +881,33 @@ func (x *CatalogChange) GetAddedNames() []string {
 	return nil
 }
 
-// FenceChange sets or removes a WriteFence, and keeps the table's version.
-type FenceChange struct {
+// WriteBarrierChange sets or removes a WriteBarrier, and keeps the table's version.
+type WriteBarrierChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TableId       uint32                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	TransactionId uint64                 `protobuf:"fixed64,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
-	// is_removal has no effect on the fence of another transaction.
+	// is_removal has no effect on the barrier of another transaction.
 	IsRemoval bool `protobuf:"varint,3,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
-	// admits_writers is that of the WriteFence, from cluster version 3 on.
+	// admits_writers is that of the WriteBarrier, from cluster version 3 on.
 	AdmitsWriters bool `protobuf:"varint,4,opt,name=admits_writers,json=admitsWriters,proto3" json:"admits_writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *FenceChange) Reset() {
-	*x = FenceChange{}
+func (x *WriteBarrierChange) Reset() {
+	*x = WriteBarrierChange{}
 	mi := &file_internal_api_metapb_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *FenceChange) String() string {
+func (x *WriteBarrierChange) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*FenceChange) ProtoMessage() {}
+func (*WriteBarrierChange) ProtoMessage() {}
 
-func (x *FenceChange) ProtoReflect() protoreflect.Message {
+func (x *WriteBarrierChange) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_api_metapb_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -827,33 +919,33 @@ func (x *FenceChange) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use FenceChange.ProtoReflect.Descriptor instead.
-func (*FenceChange) Descriptor() ([]byte, []int) {
+// Deprecated: Use WriteBarrierChange.ProtoReflect.Descriptor instead.
+func (*WriteBarrierChange) Descriptor() ([]byte, []int) {
 	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *FenceChange) GetTableId() uint32 {
+func (x *WriteBarrierChange) GetTableId() uint32 {
 	if x != nil {
 		return x.TableId
 	}
 	return 0
 }
 
-func (x *FenceChange) GetTransactionId() uint64 {
+func (x *WriteBarrierChange) GetTransactionId() uint64 {
 	if x != nil {
 		return x.TransactionId
 	}
 	return 0
 }
 
-func (x *FenceChange) GetIsRemoval() bool {
+func (x *WriteBarrierChange) GetIsRemoval() bool {
 	if x != nil {
 		return x.IsRemoval
 	}
 	return false
 }
 
-func (x *FenceChange) GetAdmitsWriters() bool {
+func (x *WriteBarrierChange) GetAdmitsWriters() bool {
 	if x != nil {
 		return x.AdmitsWriters
 	}
@@ -862,9 +954,11 @@ func (x *FenceChange) GetAdmitsWriters() bool {
 
 // DatabaseSettings are the defaults of new sessions, by lower-case name.
 type DatabaseSettings struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Values        map[string]string      `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Values  map[string]string      `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// From cluster version 4 on.
+	IsStandby     bool `protobuf:"varint,3,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -911,6 +1005,13 @@ func (x *DatabaseSettings) GetValues() map[string]string {
 		return x.Values
 	}
 	return nil
+}
+
+func (x *DatabaseSettings) GetIsStandby() bool {
+	if x != nil {
+		return x.IsStandby
+	}
+	return false
 }
 
 // TransactionRef identifies a transaction. id alone is unique in the cluster.
@@ -1026,30 +1127,94 @@ func (x *TableVersion) GetVersion() uint64 {
 	return 0
 }
 
+// Precondition must hold when a commit is applied.
+type Precondition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          PreconditionKind       `protobuf:"varint,1,opt,name=kind,proto3,enum=ordex.meta.PreconditionKind" json:"kind,omitempty"`
+	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Precondition) Reset() {
+	*x = Precondition{}
+	mi := &file_internal_api_metapb_records_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Precondition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Precondition) ProtoMessage() {}
+
+func (x *Precondition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_records_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Precondition.ProtoReflect.Descriptor instead.
+func (*Precondition) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Precondition) GetKind() PreconditionKind {
+	if x != nil {
+		return x.Kind
+	}
+	return PreconditionKind_PRECONDITION_KIND_UNSPECIFIED
+}
+
+func (x *Precondition) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Precondition) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // Commit asks for a commit timestamp.
 type Commit struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Transaction *TransactionRef        `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Tables      []*TableVersion        `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`
 	// positions has the last prepare in each group, and in each epoch of a group if there were several.
 	Positions []*Position `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
 	// written_index_ids and written_prefix_hashes reach every gateway's Observer unchanged.
 	WrittenIndexIds     []uint32       `protobuf:"varint,4,rep,packed,name=written_index_ids,json=writtenIndexIds,proto3" json:"written_index_ids,omitempty"`
 	WrittenPrefixHashes []uint64       `protobuf:"fixed64,5,rep,packed,name=written_prefix_hashes,json=writtenPrefixHashes,proto3" json:"written_prefix_hashes,omitempty"`
 	CatalogChange       *CatalogChange `protobuf:"bytes,6,opt,name=catalog_change,json=catalogChange,proto3" json:"catalog_change,omitempty"`
-	// advisory_version is present if the session holds advisory locks.
+	// preconditions replaces the three fields below from cluster version 4 on.
+	Preconditions   []*Precondition  `protobuf:"bytes,14,rep,name=preconditions,proto3" json:"preconditions,omitempty"`
+	Tables          []*TableVersion  `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`
 	AdvisoryVersion *AdvisoryVersion `protobuf:"bytes,12,opt,name=advisory_version,json=advisoryVersion,proto3" json:"advisory_version,omitempty"`
-	// used_sequences has the fence entry of each sequence that gave values to the transaction, with its version at the first value, or 0
-	// if it did not exist. An oldest_writable_version above that refuses the commit, which otherwise counts as a write of the entry.
-	// From cluster version 3 on.
-	UsedSequences []*TableVersion `protobuf:"bytes,13,rep,name=used_sequences,json=usedSequences,proto3" json:"used_sequences,omitempty"`
+	UsedSequences   []*TableVersion  `protobuf:"bytes,13,rep,name=used_sequences,json=usedSequences,proto3" json:"used_sequences,omitempty"`
+	// serializable is set at that isolation level, from cluster version 4 on.
+	Serializable *SerializableAccess `protobuf:"bytes,20,opt,name=serializable,proto3" json:"serializable,omitempty"`
+	// sent_at is the gateway's latest timestamp before the first attempt. Meta refuses the commit once the record watermark
+	// has passed it. With 0, the record is kept until the GC watermark passes it instead. From cluster version 4 on.
+	SentAt        uint64 `protobuf:"varint,21,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[11]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1226,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[11]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,19 +1239,12 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{11}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Commit) GetTransaction() *TransactionRef {
 	if x != nil {
 		return x.Transaction
-	}
-	return nil
-}
-
-func (x *Commit) GetTables() []*TableVersion {
-	if x != nil {
-		return x.Tables
 	}
 	return nil
 }
@@ -1119,6 +1277,20 @@ func (x *Commit) GetCatalogChange() *CatalogChange {
 	return nil
 }
 
+func (x *Commit) GetPreconditions() []*Precondition {
+	if x != nil {
+		return x.Preconditions
+	}
+	return nil
+}
+
+func (x *Commit) GetTables() []*TableVersion {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
 func (x *Commit) GetAdvisoryVersion() *AdvisoryVersion {
 	if x != nil {
 		return x.AdvisoryVersion
@@ -1129,6 +1301,144 @@ func (x *Commit) GetAdvisoryVersion() *AdvisoryVersion {
 func (x *Commit) GetUsedSequences() []*TableVersion {
 	if x != nil {
 		return x.UsedSequences
+	}
+	return nil
+}
+
+func (x *Commit) GetSerializable() *SerializableAccess {
+	if x != nil {
+		return x.Serializable
+	}
+	return nil
+}
+
+func (x *Commit) GetSentAt() uint64 {
+	if x != nil {
+		return x.SentAt
+	}
+	return 0
+}
+
+// SerializableAccess has what a transaction has read at read_timestamp, and what it has written.
+type SerializableAccess struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReadTimestamp uint64                 `protobuf:"varint,1,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	Reads         []*IndexAccess         `protobuf:"bytes,2,rep,name=reads,proto3" json:"reads,omitempty"`
+	Writes        []*IndexAccess         `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SerializableAccess) Reset() {
+	*x = SerializableAccess{}
+	mi := &file_internal_api_metapb_records_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SerializableAccess) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SerializableAccess) ProtoMessage() {}
+
+func (x *SerializableAccess) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_records_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SerializableAccess.ProtoReflect.Descriptor instead.
+func (*SerializableAccess) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SerializableAccess) GetReadTimestamp() uint64 {
+	if x != nil {
+		return x.ReadTimestamp
+	}
+	return 0
+}
+
+func (x *SerializableAccess) GetReads() []*IndexAccess {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *SerializableAccess) GetWrites() []*IndexAccess {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+// IndexAccess is a set of keys of one index.
+type IndexAccess struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	IndexId uint32                 `protobuf:"varint,1,opt,name=index_id,json=indexId,proto3" json:"index_id,omitempty"`
+	// table_id is set for reads.
+	TableId uint32 `protobuf:"varint,2,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	// prefix_hashes has those of encoding.VisitPrefixHashes. Without any, the set is the whole index.
+	PrefixHashes  []uint64 `protobuf:"fixed64,3,rep,packed,name=prefix_hashes,json=prefixHashes,proto3" json:"prefix_hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexAccess) Reset() {
+	*x = IndexAccess{}
+	mi := &file_internal_api_metapb_records_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexAccess) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexAccess) ProtoMessage() {}
+
+func (x *IndexAccess) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_records_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexAccess.ProtoReflect.Descriptor instead.
+func (*IndexAccess) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *IndexAccess) GetIndexId() uint32 {
+	if x != nil {
+		return x.IndexId
+	}
+	return 0
+}
+
+func (x *IndexAccess) GetTableId() uint32 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *IndexAccess) GetPrefixHashes() []uint64 {
+	if x != nil {
+		return x.PrefixHashes
 	}
 	return nil
 }
@@ -1144,7 +1454,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[12]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1466,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[12]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1479,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{12}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CommitResult) GetOutcome() Outcome {
@@ -1203,7 +1513,7 @@ type TransactionStatus struct {
 
 func (x *TransactionStatus) Reset() {
 	*x = TransactionStatus{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[13]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1525,7 @@ func (x *TransactionStatus) String() string {
 func (*TransactionStatus) ProtoMessage() {}
 
 func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[13]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1538,7 @@ func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionStatus.ProtoReflect.Descriptor instead.
 func (*TransactionStatus) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{13}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TransactionStatus) GetDecision() Decision {
@@ -1267,7 +1577,7 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\breplaced\x18\a \x01(\bR\breplaced\"+\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xc7\x02\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xf2\x02\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1277,12 +1587,11 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"definition\x12+\n" +
 	"\aindexes\x18\x05 \x03(\v2\x11.ordex.meta.IndexR\aindexes\x126\n" +
 	"\x17oldest_writable_version\x18\x06 \x01(\x04R\x15oldestWritableVersion\x12\x1b\n" +
-	"\tis_object\x18\a \x01(\bR\bisObject\x127\n" +
-	"\vwrite_fence\x18\b \x01(\v2\x16.ordex.meta.WriteFenceR\n" +
-	"writeFence\x12%\n" +
-	"\x0eimplicit_names\x18\t \x03(\tR\rimplicitNames\"x\n" +
-	"\n" +
-	"WriteFence\x12%\n" +
+	"\tis_object\x18\a \x01(\bR\bisObject\x12=\n" +
+	"\rwrite_barrier\x18\b \x01(\v2\x18.ordex.meta.WriteBarrierR\fwriteBarrier\x12%\n" +
+	"\x0eimplicit_names\x18\t \x03(\tR\rimplicitNames\x12#\n" +
+	"\ris_unverified\x18P \x01(\bR\fisUnverified\"z\n" +
+	"\fWriteBarrier\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12%\n" +
 	"\x0eadmits_writers\x18\x03 \x01(\bR\radmitsWriters\"\xd1\x01\n" +
@@ -1291,32 +1600,34 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\x12'\n" +
 	"\x05table\x18\x03 \x01(\v2\x11.ordex.meta.TableR\x05table\x12,\n" +
 	"\x12requires_no_writes\x18\x04 \x01(\bR\x10requiresNoWrites\x12%\n" +
-	"\x0escan_timestamp\x18\x05 \x01(\x04R\rscanTimestamp\"\xa7\x04\n" +
+	"\x0escan_timestamp\x18\x05 \x01(\x04R\rscanTimestamp\"\xbd\x04\n" +
 	"\rCatalogChange\x12/\n" +
 	"\x06tables\x18\x01 \x03(\v2\x17.ordex.meta.TableChangeR\x06tables\x12\x1d\n" +
 	"\n" +
 	"split_keys\x18\x02 \x03(\fR\tsplitKeys\x128\n" +
 	"\x18expected_catalog_version\x18\x03 \x01(\x04R\x16expectedCatalogVersion\x12)\n" +
 	"\x10dropped_counters\x18\x04 \x03(\tR\x0fdroppedCounters\x128\n" +
-	"\bsettings\x18\t \x01(\v2\x1c.ordex.meta.DatabaseSettingsR\bsettings\x12/\n" +
-	"\x06fences\x18\n" +
-	" \x03(\v2\x17.ordex.meta.FenceChangeR\x06fences\x12Y\n" +
+	"\bsettings\x18\t \x01(\v2\x1c.ordex.meta.DatabaseSettingsR\bsettings\x12E\n" +
+	"\x0ewrite_barriers\x18\n" +
+	" \x03(\v2\x1e.ordex.meta.WriteBarrierChangeR\rwriteBarriers\x12Y\n" +
 	"\x10retired_counters\x18\v \x03(\v2..ordex.meta.CatalogChange.RetiredCountersEntryR\x0fretiredCounters\x126\n" +
 	"\x17defers_counter_deletion\x18\x14 \x01(\bR\x15defersCounterDeletion\x12\x1f\n" +
 	"\vadded_names\x18\x15 \x03(\tR\n" +
 	"addedNames\x1aB\n" +
 	"\x14RetiredCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x95\x01\n" +
-	"\vFenceChange\x12\x19\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9c\x01\n" +
+	"\x12WriteBarrierChange\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\x06R\rtransactionId\x12\x1d\n" +
 	"\n" +
 	"is_removal\x18\x03 \x01(\bR\tisRemoval\x12%\n" +
-	"\x0eadmits_writers\x18\x04 \x01(\bR\radmitsWriters\"\xa9\x01\n" +
+	"\x0eadmits_writers\x18\x04 \x01(\bR\radmitsWriters\"\xc8\x01\n" +
 	"\x10DatabaseSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12@\n" +
-	"\x06values\x18\x02 \x03(\v2(.ordex.meta.DatabaseSettings.ValuesEntryR\x06values\x1a9\n" +
+	"\x06values\x18\x02 \x03(\v2(.ordex.meta.DatabaseSettings.ValuesEntryR\x06values\x12\x1d\n" +
+	"\n" +
+	"is_standby\x18\x03 \x01(\bR\tisStandby\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"[\n" +
@@ -1327,16 +1638,31 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"C\n" +
 	"\fTableVersion\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xd7\x03\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"j\n" +
+	"\fPrecondition\x120\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1c.ordex.meta.PreconditionKindR\x04kind\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xf4\x04\n" +
 	"\x06Commit\x12<\n" +
-	"\vtransaction\x18\x01 \x01(\v2\x1a.ordex.meta.TransactionRefR\vtransaction\x120\n" +
-	"\x06tables\x18\x02 \x03(\v2\x18.ordex.meta.TableVersionR\x06tables\x122\n" +
+	"\vtransaction\x18\x01 \x01(\v2\x1a.ordex.meta.TransactionRefR\vtransaction\x122\n" +
 	"\tpositions\x18\x03 \x03(\v2\x14.ordex.meta.PositionR\tpositions\x12*\n" +
 	"\x11written_index_ids\x18\x04 \x03(\rR\x0fwrittenIndexIds\x122\n" +
 	"\x15written_prefix_hashes\x18\x05 \x03(\x06R\x13writtenPrefixHashes\x12@\n" +
-	"\x0ecatalog_change\x18\x06 \x01(\v2\x19.ordex.meta.CatalogChangeR\rcatalogChange\x12F\n" +
+	"\x0ecatalog_change\x18\x06 \x01(\v2\x19.ordex.meta.CatalogChangeR\rcatalogChange\x12>\n" +
+	"\rpreconditions\x18\x0e \x03(\v2\x18.ordex.meta.PreconditionR\rpreconditions\x120\n" +
+	"\x06tables\x18\x02 \x03(\v2\x18.ordex.meta.TableVersionR\x06tables\x12F\n" +
 	"\x10advisory_version\x18\f \x01(\v2\x1b.ordex.meta.AdvisoryVersionR\x0fadvisoryVersion\x12?\n" +
-	"\x0eused_sequences\x18\r \x03(\v2\x18.ordex.meta.TableVersionR\rusedSequences\"s\n" +
+	"\x0eused_sequences\x18\r \x03(\v2\x18.ordex.meta.TableVersionR\rusedSequences\x12B\n" +
+	"\fserializable\x18\x14 \x01(\v2\x1e.ordex.meta.SerializableAccessR\fserializable\x12\x17\n" +
+	"\asent_at\x18\x15 \x01(\x04R\x06sentAt\"\x9b\x01\n" +
+	"\x12SerializableAccess\x12%\n" +
+	"\x0eread_timestamp\x18\x01 \x01(\x04R\rreadTimestamp\x12-\n" +
+	"\x05reads\x18\x02 \x03(\v2\x17.ordex.meta.IndexAccessR\x05reads\x12/\n" +
+	"\x06writes\x18\x03 \x03(\v2\x17.ordex.meta.IndexAccessR\x06writes\"h\n" +
+	"\vIndexAccess\x12\x19\n" +
+	"\bindex_id\x18\x01 \x01(\rR\aindexId\x12\x19\n" +
+	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
+	"\rprefix_hashes\x18\x03 \x03(\x06R\fprefixHashes\"s\n" +
 	"\fCommitResult\x12-\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x13.ordex.meta.OutcomeR\aoutcome\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x16\n" +
@@ -1348,18 +1674,29 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"Membership\x12\x15\n" +
 	"\x11MEMBERSHIP_ACTIVE\x10\x00\x12\x1e\n" +
 	"\x1aMEMBERSHIP_DECOMMISSIONING\x10\x01\x12\x16\n" +
-	"\x12MEMBERSHIP_REMOVED\x10\x02*\x83\x02\n" +
+	"\x12MEMBERSHIP_REMOVED\x10\x02*\xde\x01\n" +
+	"\x10PreconditionKind\x12!\n" +
+	"\x1dPRECONDITION_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17PRECONDITION_KIND_TABLE\x10\x01\x12\x1e\n" +
+	"\x1aPRECONDITION_KIND_SEQUENCE\x10\x02\x12$\n" +
+	" PRECONDITION_KIND_ADVISORY_OWNER\x10\x03\x12\x1f\n" +
+	"\x1bPRECONDITION_KIND_WEAK_LOCK\x10\x04\x12#\n" +
+	"\x1fPRECONDITION_KIND_STANDBY_OWNER\x10\x1e*\xe5\x02\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
 	"\x0fOUTCOME_ABORTED\x10\x02\x12\x13\n" +
-	"\x0fOUTCOME_TOO_OLD\x10\x03\x12\x19\n" +
+	"\x0fOUTCOME_TOO_OLD\x10\x03\x12\x14\n" +
+	"\x10OUTCOME_TOO_LATE\x10\x15\x12\x19\n" +
 	"\x15OUTCOME_TABLE_CHANGED\x10\x04\x12\x19\n" +
 	"\x15OUTCOME_EPOCH_CHANGED\x10\x05\x12\x16\n" +
 	"\x12OUTCOME_NAME_TAKEN\x10\x06\x12\x13\n" +
 	"\x0fOUTCOME_INVALID\x10\a\x12\x1f\n" +
 	"\x1bOUTCOME_ADVISORY_LOCKS_LOST\x10\f\x12\x1a\n" +
-	"\x16OUTCOME_SEQUENCE_RESET\x10\r*d\n" +
+	"\x16OUTCOME_SEQUENCE_RESET\x10\r\x12\x18\n" +
+	"\x14OUTCOME_LOCK_REVOKED\x10\x0e\x12\x15\n" +
+	"\x11OUTCOME_READ_ONLY\x10\x1e\x12\x19\n" +
+	"\x15OUTCOME_READ_CONFLICT\x10\x14*d\n" +
 	"\bDecision\x12\x14\n" +
 	"\x10DECISION_PENDING\x10\x00\x12\x16\n" +
 	"\x12DECISION_COMMITTED\x10\x01\x12\x14\n" +
@@ -1378,53 +1715,62 @@ func file_internal_api_metapb_records_proto_rawDescGZIP() []byte {
 	return file_internal_api_metapb_records_proto_rawDescData
 }
 
-var file_internal_api_metapb_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_api_metapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_api_metapb_records_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_internal_api_metapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_api_metapb_records_proto_goTypes = []any{
-	(Membership)(0),           // 0: ordex.meta.Membership
-	(Outcome)(0),              // 1: ordex.meta.Outcome
-	(Decision)(0),             // 2: ordex.meta.Decision
-	(*Position)(nil),          // 3: ordex.meta.Position
-	(*Store)(nil),             // 4: ordex.meta.Store
-	(*Index)(nil),             // 5: ordex.meta.Index
-	(*Table)(nil),             // 6: ordex.meta.Table
-	(*WriteFence)(nil),        // 7: ordex.meta.WriteFence
-	(*TableChange)(nil),       // 8: ordex.meta.TableChange
-	(*CatalogChange)(nil),     // 9: ordex.meta.CatalogChange
-	(*FenceChange)(nil),       // 10: ordex.meta.FenceChange
-	(*DatabaseSettings)(nil),  // 11: ordex.meta.DatabaseSettings
-	(*TransactionRef)(nil),    // 12: ordex.meta.TransactionRef
-	(*TableVersion)(nil),      // 13: ordex.meta.TableVersion
-	(*Commit)(nil),            // 14: ordex.meta.Commit
-	(*CommitResult)(nil),      // 15: ordex.meta.CommitResult
-	(*TransactionStatus)(nil), // 16: ordex.meta.TransactionStatus
-	nil,                       // 17: ordex.meta.CatalogChange.RetiredCountersEntry
-	nil,                       // 18: ordex.meta.DatabaseSettings.ValuesEntry
-	(*AdvisoryVersion)(nil),   // 19: ordex.meta.AdvisoryVersion
+	(Membership)(0),            // 0: ordex.meta.Membership
+	(PreconditionKind)(0),      // 1: ordex.meta.PreconditionKind
+	(Outcome)(0),               // 2: ordex.meta.Outcome
+	(Decision)(0),              // 3: ordex.meta.Decision
+	(*Position)(nil),           // 4: ordex.meta.Position
+	(*Store)(nil),              // 5: ordex.meta.Store
+	(*Index)(nil),              // 6: ordex.meta.Index
+	(*Table)(nil),              // 7: ordex.meta.Table
+	(*WriteBarrier)(nil),       // 8: ordex.meta.WriteBarrier
+	(*TableChange)(nil),        // 9: ordex.meta.TableChange
+	(*CatalogChange)(nil),      // 10: ordex.meta.CatalogChange
+	(*WriteBarrierChange)(nil), // 11: ordex.meta.WriteBarrierChange
+	(*DatabaseSettings)(nil),   // 12: ordex.meta.DatabaseSettings
+	(*TransactionRef)(nil),     // 13: ordex.meta.TransactionRef
+	(*TableVersion)(nil),       // 14: ordex.meta.TableVersion
+	(*Precondition)(nil),       // 15: ordex.meta.Precondition
+	(*Commit)(nil),             // 16: ordex.meta.Commit
+	(*SerializableAccess)(nil), // 17: ordex.meta.SerializableAccess
+	(*IndexAccess)(nil),        // 18: ordex.meta.IndexAccess
+	(*CommitResult)(nil),       // 19: ordex.meta.CommitResult
+	(*TransactionStatus)(nil),  // 20: ordex.meta.TransactionStatus
+	nil,                        // 21: ordex.meta.CatalogChange.RetiredCountersEntry
+	nil,                        // 22: ordex.meta.DatabaseSettings.ValuesEntry
+	(*AdvisoryVersion)(nil),    // 23: ordex.meta.AdvisoryVersion
 }
 var file_internal_api_metapb_records_proto_depIdxs = []int32{
 	0,  // 0: ordex.meta.Store.membership:type_name -> ordex.meta.Membership
-	5,  // 1: ordex.meta.Table.indexes:type_name -> ordex.meta.Index
-	7,  // 2: ordex.meta.Table.write_fence:type_name -> ordex.meta.WriteFence
-	6,  // 3: ordex.meta.TableChange.table:type_name -> ordex.meta.Table
-	8,  // 4: ordex.meta.CatalogChange.tables:type_name -> ordex.meta.TableChange
-	11, // 5: ordex.meta.CatalogChange.settings:type_name -> ordex.meta.DatabaseSettings
-	10, // 6: ordex.meta.CatalogChange.fences:type_name -> ordex.meta.FenceChange
-	17, // 7: ordex.meta.CatalogChange.retired_counters:type_name -> ordex.meta.CatalogChange.RetiredCountersEntry
-	18, // 8: ordex.meta.DatabaseSettings.values:type_name -> ordex.meta.DatabaseSettings.ValuesEntry
-	12, // 9: ordex.meta.Commit.transaction:type_name -> ordex.meta.TransactionRef
-	13, // 10: ordex.meta.Commit.tables:type_name -> ordex.meta.TableVersion
-	3,  // 11: ordex.meta.Commit.positions:type_name -> ordex.meta.Position
-	9,  // 12: ordex.meta.Commit.catalog_change:type_name -> ordex.meta.CatalogChange
-	19, // 13: ordex.meta.Commit.advisory_version:type_name -> ordex.meta.AdvisoryVersion
-	13, // 14: ordex.meta.Commit.used_sequences:type_name -> ordex.meta.TableVersion
-	1,  // 15: ordex.meta.CommitResult.outcome:type_name -> ordex.meta.Outcome
-	2,  // 16: ordex.meta.TransactionStatus.decision:type_name -> ordex.meta.Decision
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	6,  // 1: ordex.meta.Table.indexes:type_name -> ordex.meta.Index
+	8,  // 2: ordex.meta.Table.write_barrier:type_name -> ordex.meta.WriteBarrier
+	7,  // 3: ordex.meta.TableChange.table:type_name -> ordex.meta.Table
+	9,  // 4: ordex.meta.CatalogChange.tables:type_name -> ordex.meta.TableChange
+	12, // 5: ordex.meta.CatalogChange.settings:type_name -> ordex.meta.DatabaseSettings
+	11, // 6: ordex.meta.CatalogChange.write_barriers:type_name -> ordex.meta.WriteBarrierChange
+	21, // 7: ordex.meta.CatalogChange.retired_counters:type_name -> ordex.meta.CatalogChange.RetiredCountersEntry
+	22, // 8: ordex.meta.DatabaseSettings.values:type_name -> ordex.meta.DatabaseSettings.ValuesEntry
+	1,  // 9: ordex.meta.Precondition.kind:type_name -> ordex.meta.PreconditionKind
+	13, // 10: ordex.meta.Commit.transaction:type_name -> ordex.meta.TransactionRef
+	4,  // 11: ordex.meta.Commit.positions:type_name -> ordex.meta.Position
+	10, // 12: ordex.meta.Commit.catalog_change:type_name -> ordex.meta.CatalogChange
+	15, // 13: ordex.meta.Commit.preconditions:type_name -> ordex.meta.Precondition
+	14, // 14: ordex.meta.Commit.tables:type_name -> ordex.meta.TableVersion
+	23, // 15: ordex.meta.Commit.advisory_version:type_name -> ordex.meta.AdvisoryVersion
+	14, // 16: ordex.meta.Commit.used_sequences:type_name -> ordex.meta.TableVersion
+	17, // 17: ordex.meta.Commit.serializable:type_name -> ordex.meta.SerializableAccess
+	18, // 18: ordex.meta.SerializableAccess.reads:type_name -> ordex.meta.IndexAccess
+	18, // 19: ordex.meta.SerializableAccess.writes:type_name -> ordex.meta.IndexAccess
+	2,  // 20: ordex.meta.CommitResult.outcome:type_name -> ordex.meta.Outcome
+	3,  // 21: ordex.meta.TransactionStatus.decision:type_name -> ordex.meta.Decision
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_records_proto_init() }
@@ -1438,8 +1784,8 @@ func file_internal_api_metapb_records_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_metapb_records_proto_rawDesc), len(file_internal_api_metapb_records_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   16,
+			NumEnums:      4,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

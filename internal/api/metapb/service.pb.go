@@ -116,6 +116,9 @@ type AbortRequest struct {
 	Transactions []*TransactionRef      `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	// only_abandoned spares transactions that may still run on a live gateway.
 	OnlyAbandoned bool `protobuf:"varint,2,opt,name=only_abandoned,json=onlyAbandoned,proto3" json:"only_abandoned,omitempty"`
+	// is_by_owner promises that no commit of the transactions follows, and that any earlier one had Commit.sent_at.
+	// From cluster version 4 on.
+	IsByOwner     bool `protobuf:"varint,3,opt,name=is_by_owner,json=isByOwner,proto3" json:"is_by_owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,11 +167,20 @@ func (x *AbortRequest) GetOnlyAbandoned() bool {
 	return false
 }
 
+func (x *AbortRequest) GetIsByOwner() bool {
+	if x != nil {
+		return x.IsByOwner
+	}
+	return false
+}
+
 type StatusRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Transactions []*TransactionRef      `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	// timestamp is the reader's snapshot.
-	Timestamp     uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Timestamp uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// group_ids selects StatusReply.required. From cluster version 4 on.
+	GroupIds      []uint32 `protobuf:"varint,3,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,15 +229,26 @@ func (x *StatusRequest) GetTimestamp() uint64 {
 	return 0
 }
 
+func (x *StatusRequest) GetGroupIds() []uint32 {
+	if x != nil {
+		return x.GroupIds
+	}
+	return nil
+}
+
 // StatusReply has one status per transaction. COMMITTED and ABORTED are final. PENDING means
 // "invisible" to readers at timestamps in [gc_watermark, timestamp], and says nothing to others (I5).
 type StatusReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Statuses      []*TransactionStatus   `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
-	Timestamp     uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	GcWatermark   uint64                 `protobuf:"varint,3,opt,name=gc_watermark,json=gcWatermark,proto3" json:"gc_watermark,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Statuses    []*TransactionStatus   `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
+	Timestamp   uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	GcWatermark uint64                 `protobuf:"varint,3,opt,name=gc_watermark,json=gcWatermark,proto3" json:"gc_watermark,omitempty"`
+	// A commit below record_watermark may be reported as PENDING or ABORTED, but it has no intent at the required positions.
+	// Both fields exist from cluster version 4 on.
+	RecordWatermark uint64      `protobuf:"varint,4,opt,name=record_watermark,json=recordWatermark,proto3" json:"record_watermark,omitempty"`
+	Required        []*Position `protobuf:"bytes,5,rep,name=required,proto3" json:"required,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StatusReply) Reset() {
@@ -277,6 +300,20 @@ func (x *StatusReply) GetGcWatermark() uint64 {
 		return x.GcWatermark
 	}
 	return 0
+}
+
+func (x *StatusReply) GetRecordWatermark() uint64 {
+	if x != nil {
+		return x.RecordWatermark
+	}
+	return 0
+}
+
+func (x *StatusReply) GetRequired() []*Position {
+	if x != nil {
+		return x.Required
+	}
+	return nil
 }
 
 // CounterRequest reserves count values. A new counter starts at 1.
@@ -390,7 +427,15 @@ type PinRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	GatewayId uint64                 `protobuf:"varint,1,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
 	// oldest_snapshot is a lower bound of every snapshot that the gateway uses now or later.
-	OldestSnapshot       uint64   `protobuf:"varint,2,opt,name=oldest_snapshot,json=oldestSnapshot,proto3" json:"oldest_snapshot,omitempty"`
+	OldestSnapshot uint64 `protobuf:"varint,2,opt,name=oldest_snapshot,json=oldestSnapshot,proto3" json:"oldest_snapshot,omitempty"`
+	// Fields 3 to 6 exist from cluster version 4 on.
+	// oldest_sent_at is a lower bound of Commit.sent_at in every commit that the gateway sends or repeats from now on.
+	OldestSentAt uint64 `protobuf:"varint,3,opt,name=oldest_sent_at,json=oldestSentAt,proto3" json:"oldest_sent_at,omitempty"`
+	// The gateway's transactions up to ended_through_id have ended, except for open_ids, which ascend.
+	EndedThroughId uint64   `protobuf:"varint,4,opt,name=ended_through_id,json=endedThroughId,proto3" json:"ended_through_id,omitempty"`
+	OpenIds        []uint64 `protobuf:"varint,5,rep,packed,name=open_ids,json=openIds,proto3" json:"open_ids,omitempty"`
+	// oldest_past_read is the lowest timestamp of a running read of the past, or 0.
+	OldestPastRead       uint64   `protobuf:"varint,6,opt,name=oldest_past_read,json=oldestPastRead,proto3" json:"oldest_past_read,omitempty"`
 	UnreachableAddresses []string `protobuf:"bytes,10,rep,name=unreachable_addresses,json=unreachableAddresses,proto3" json:"unreachable_addresses,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -440,6 +485,34 @@ func (x *PinRequest) GetOldestSnapshot() uint64 {
 	return 0
 }
 
+func (x *PinRequest) GetOldestSentAt() uint64 {
+	if x != nil {
+		return x.OldestSentAt
+	}
+	return 0
+}
+
+func (x *PinRequest) GetEndedThroughId() uint64 {
+	if x != nil {
+		return x.EndedThroughId
+	}
+	return 0
+}
+
+func (x *PinRequest) GetOpenIds() []uint64 {
+	if x != nil {
+		return x.OpenIds
+	}
+	return nil
+}
+
+func (x *PinRequest) GetOldestPastRead() uint64 {
+	if x != nil {
+		return x.OldestPastRead
+	}
+	return 0
+}
+
 func (x *PinRequest) GetUnreachableAddresses() []string {
 	if x != nil {
 		return x.UnreachableAddresses
@@ -451,8 +524,6 @@ type PinReply struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	ClusterVersion uint32                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Hints          *LeaderHints           `protobuf:"bytes,2,opt,name=hints,proto3" json:"hints,omitempty"`
-	// registration_id changes if the leader did not know the gateway, whose sessions were then in no list.
-	RegistrationId uint64 `protobuf:"fixed64,3,opt,name=registration_id,json=registrationId,proto3" json:"registration_id,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -499,13 +570,6 @@ func (x *PinReply) GetHints() *LeaderHints {
 		return x.Hints
 	}
 	return nil
-}
-
-func (x *PinReply) GetRegistrationId() uint64 {
-	if x != nil {
-		return x.RegistrationId
-	}
-	return 0
 }
 
 // LeaderHints helps a client whose calls succeed to find the next leader.
@@ -602,9 +666,11 @@ func (*Empty) Descriptor() ([]byte, []int) {
 type RegisterStoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// disk_id is random, and is persisted before the first request.
-	DiskId        uint64 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Zone          string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	DiskId  uint64 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Zone    string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	// store_id is the ID that the disk already has, or 0. Only a meta that is behind uses it.
+	StoreId       uint32 `protobuf:"varint,4,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -660,12 +726,20 @@ func (x *RegisterStoreRequest) GetZone() string {
 	return ""
 }
 
+func (x *RegisterStoreRequest) GetStoreId() uint32 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
 type RegisterStoreReply struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	StoreId   uint32                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	ClusterId uint64                 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// cluster_version is the active version. The store's handshake may be older than the cluster.
-	ClusterVersion uint32 `protobuf:"varint,3,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	ClusterVersion uint32     `protobuf:"varint,3,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	RowLimits      *RowLimits `protobuf:"bytes,4,opt,name=row_limits,json=rowLimits,proto3" json:"row_limits,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -721,25 +795,98 @@ func (x *RegisterStoreReply) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *RegisterStoreReply) GetRowLimits() *RowLimits {
+	if x != nil {
+		return x.RowLimits
+	}
+	return nil
+}
+
+// RowLimits describes one store, or all that report, from cluster version 4 on. A field of 0 is unknown.
+type RowLimits struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sizes of the widest rows that fit the memory limit and the disk.
+	MemoryRowBytes uint64 `protobuf:"varint,1,opt,name=memory_row_bytes,json=memoryRowBytes,proto3" json:"memory_row_bytes,omitempty"`
+	DiskRowBytes   uint64 `protobuf:"varint,2,opt,name=disk_row_bytes,json=diskRowBytes,proto3" json:"disk_row_bytes,omitempty"`
+	// Some segment file has a row of at least widest_row_bytes.
+	WidestRowBytes uint64 `protobuf:"varint,3,opt,name=widest_row_bytes,json=widestRowBytes,proto3" json:"widest_row_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RowLimits) Reset() {
+	*x = RowLimits{}
+	mi := &file_internal_api_metapb_service_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowLimits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowLimits) ProtoMessage() {}
+
+func (x *RowLimits) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_service_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowLimits.ProtoReflect.Descriptor instead.
+func (*RowLimits) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RowLimits) GetMemoryRowBytes() uint64 {
+	if x != nil {
+		return x.MemoryRowBytes
+	}
+	return 0
+}
+
+func (x *RowLimits) GetDiskRowBytes() uint64 {
+	if x != nil {
+		return x.DiskRowBytes
+	}
+	return 0
+}
+
+func (x *RowLimits) GetWidestRowBytes() uint64 {
+	if x != nil {
+		return x.WidestRowBytes
+	}
+	return 0
+}
+
 // GroupReport is sent by the leader of a group.
 type GroupReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// applied is the leader's applied position.
 	Applied *Position `protobuf:"bytes,1,opt,name=applied,proto3" json:"applied,omitempty"`
-	// oldest_intent_snapshot is the lowest snapshot of any transaction with an intent at applied or
-	// later, or the maximum uint64 if none has. Meta forgets commit records by it (I5).
+	// oldest_intent_snapshot is below the commit timestamp of every transaction with an intent at applied or
+	// later, or is the maximum uint64 if none has. Meta forgets commit records by it (I5).
 	OldestIntentSnapshot uint64 `protobuf:"varint,2,opt,name=oldest_intent_snapshot,json=oldestIntentSnapshot,proto3" json:"oldest_intent_snapshot,omitempty"`
 	// size_bytes estimates the group's data on one replica.
 	SizeBytes uint64 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// gc_watermark is the watermark that the group has applied.
-	GcWatermark   uint64 `protobuf:"varint,4,opt,name=gc_watermark,json=gcWatermark,proto3" json:"gc_watermark,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GcWatermark uint64 `protobuf:"varint,4,opt,name=gc_watermark,json=gcWatermark,proto3" json:"gc_watermark,omitempty"`
+	// capture is set if the group captures its commits at applied. From cluster version 4 on.
+	Capture        *storepb.CaptureSettings `protobuf:"bytes,60,opt,name=capture,proto3" json:"capture,omitempty"`
+	ChangeLogBytes uint64                   `protobuf:"varint,61,opt,name=change_log_bytes,json=changeLogBytes,proto3" json:"change_log_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[13]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +898,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[13]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +911,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{13}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupReport) GetApplied() *Position {
@@ -795,6 +942,20 @@ func (x *GroupReport) GetGcWatermark() uint64 {
 	return 0
 }
 
+func (x *GroupReport) GetCapture() *storepb.CaptureSettings {
+	if x != nil {
+		return x.Capture
+	}
+	return nil
+}
+
+func (x *GroupReport) GetChangeLogBytes() uint64 {
+	if x != nil {
+		return x.ChangeLogBytes
+	}
+	return 0
+}
+
 type HeartbeatRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StoreId uint32                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -811,14 +972,15 @@ type HeartbeatRequest struct {
 	LatencyNanoseconds int64 `protobuf:"varint,12,opt,name=latency_nanoseconds,json=latencyNanoseconds,proto3" json:"latency_nanoseconds,omitempty"`
 	HasSlowDisk        bool  `protobuf:"varint,13,opt,name=has_slow_disk,json=hasSlowDisk,proto3" json:"has_slow_disk,omitempty"`
 	// is_stalled means that the store replicates nothing, although it may serve reads.
-	IsStalled     bool `protobuf:"varint,14,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
+	IsStalled     bool       `protobuf:"varint,14,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
+	RowLimits     *RowLimits `protobuf:"bytes,30,opt,name=row_limits,json=rowLimits,proto3" json:"row_limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[14]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +992,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[14]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +1005,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{14}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HeartbeatRequest) GetStoreId() uint32 {
@@ -930,6 +1092,13 @@ func (x *HeartbeatRequest) GetIsStalled() bool {
 	return false
 }
 
+func (x *HeartbeatRequest) GetRowLimits() *RowLimits {
+	if x != nil {
+		return x.RowLimits
+	}
+	return nil
+}
+
 type HeartbeatReply struct {
 	state        protoimpl.MessageState           `protogen:"open.v1"`
 	Timestamp    uint64                           `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
@@ -942,14 +1111,17 @@ type HeartbeatReply struct {
 	UnpublishedIndexIds []uint32     `protobuf:"varint,15,rep,packed,name=unpublished_index_ids,json=unpublishedIndexIds,proto3" json:"unpublished_index_ids,omitempty"`
 	Hints               *LeaderHints `protobuf:"bytes,16,opt,name=hints,proto3" json:"hints,omitempty"`
 	// is_bypassed means that the store is stalled, and each of its groups has a replica that is not.
-	IsBypassed    bool `protobuf:"varint,17,opt,name=is_bypassed,json=isBypassed,proto3" json:"is_bypassed,omitempty"`
+	IsBypassed bool `protobuf:"varint,17,opt,name=is_bypassed,json=isBypassed,proto3" json:"is_bypassed,omitempty"`
+	// capture is absent until the cluster has had a slot. From cluster version 4 on.
+	Capture       *storepb.CaptureSettings `protobuf:"bytes,60,opt,name=capture,proto3" json:"capture,omitempty"`
+	RowLimits     *RowLimits               `protobuf:"bytes,30,opt,name=row_limits,json=rowLimits,proto3" json:"row_limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatReply) Reset() {
 	*x = HeartbeatReply{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[15]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1133,7 @@ func (x *HeartbeatReply) String() string {
 func (*HeartbeatReply) ProtoMessage() {}
 
 func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[15]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1146,7 @@ func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatReply.ProtoReflect.Descriptor instead.
 func (*HeartbeatReply) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{15}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HeartbeatReply) GetTimestamp() uint64 {
@@ -1033,6 +1205,20 @@ func (x *HeartbeatReply) GetIsBypassed() bool {
 	return false
 }
 
+func (x *HeartbeatReply) GetCapture() *storepb.CaptureSettings {
+	if x != nil {
+		return x.Capture
+	}
+	return nil
+}
+
+func (x *HeartbeatReply) GetRowLimits() *RowLimits {
+	if x != nil {
+		return x.RowLimits
+	}
+	return nil
+}
+
 // TopologyRequest selects groups, with the stores of their replicas. No IDs selects everything.
 type TopologyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1043,7 +1229,7 @@ type TopologyRequest struct {
 
 func (x *TopologyRequest) Reset() {
 	*x = TopologyRequest{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[16]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1241,7 @@ func (x *TopologyRequest) String() string {
 func (*TopologyRequest) ProtoMessage() {}
 
 func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[16]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1254,7 @@ func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyRequest.ProtoReflect.Descriptor instead.
 func (*TopologyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{16}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TopologyRequest) GetGroupIds() []uint32 {
@@ -1090,7 +1276,7 @@ type TopologyReply struct {
 
 func (x *TopologyReply) Reset() {
 	*x = TopologyReply{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[17]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1288,7 @@ func (x *TopologyReply) String() string {
 func (*TopologyReply) ProtoMessage() {}
 
 func (x *TopologyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[17]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1301,7 @@ func (x *TopologyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyReply.ProtoReflect.Descriptor instead.
 func (*TopologyReply) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{17}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TopologyReply) GetGroups() []*replicationpb.GroupRecord {
@@ -1154,7 +1340,7 @@ type LeaderReply struct {
 
 func (x *LeaderReply) Reset() {
 	*x = LeaderReply{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[18]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1352,7 @@ func (x *LeaderReply) String() string {
 func (*LeaderReply) ProtoMessage() {}
 
 func (x *LeaderReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[18]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1365,7 @@ func (x *LeaderReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderReply.ProtoReflect.Descriptor instead.
 func (*LeaderReply) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{18}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LeaderReply) GetTerm() uint64 {
@@ -1213,7 +1399,7 @@ type MovesReply struct {
 
 func (x *MovesReply) Reset() {
 	*x = MovesReply{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[19]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1411,7 @@ func (x *MovesReply) String() string {
 func (*MovesReply) ProtoMessage() {}
 
 func (x *MovesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[19]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1424,7 @@ func (x *MovesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovesReply.ProtoReflect.Descriptor instead.
 func (*MovesReply) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{19}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MovesReply) GetMoveIds() []uint64 {
@@ -1266,14 +1452,18 @@ type ClusterStatus struct {
 	Members                []*MemberStatus        `protobuf:"bytes,13,rep,name=members,proto3" json:"members,omitempty"`
 	BrokenLinks            []*BrokenLink          `protobuf:"bytes,20,rep,name=broken_links,json=brokenLinks,proto3" json:"broken_links,omitempty"`
 	// No replica or range is about to move.
-	IsBalanced    bool `protobuf:"varint,21,opt,name=is_balanced,json=isBalanced,proto3" json:"is_balanced,omitempty"`
+	IsBalanced bool `protobuf:"varint,21,opt,name=is_balanced,json=isBalanced,proto3" json:"is_balanced,omitempty"`
+	// balancing is absent while no data is to be copied.
+	Balancing *BalancingProgress `protobuf:"bytes,40,opt,name=balancing,proto3" json:"balancing,omitempty"`
+	// recovery is absent unless one is unfinished.
+	Recovery      *Recovery `protobuf:"bytes,80,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[20]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1475,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[20]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1488,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{20}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -1406,6 +1596,82 @@ func (x *ClusterStatus) GetIsBalanced() bool {
 	return false
 }
 
+func (x *ClusterStatus) GetBalancing() *BalancingProgress {
+	if x != nil {
+		return x.Balancing
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+// BalancingProgress counts the logical bytes that moves of ranges and replicas copy, once for each receiving store.
+type BalancingProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// copied_bytes and elapsed_nanoseconds start at 0 under a new leader.
+	CopiedBytes        uint64 `protobuf:"varint,1,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	RemainingBytes     uint64 `protobuf:"varint,2,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	ElapsedNanoseconds int64  `protobuf:"varint,3,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *BalancingProgress) Reset() {
+	*x = BalancingProgress{}
+	mi := &file_internal_api_metapb_service_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BalancingProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BalancingProgress) ProtoMessage() {}
+
+func (x *BalancingProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_service_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BalancingProgress.ProtoReflect.Descriptor instead.
+func (*BalancingProgress) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *BalancingProgress) GetCopiedBytes() uint64 {
+	if x != nil {
+		return x.CopiedBytes
+	}
+	return 0
+}
+
+func (x *BalancingProgress) GetRemainingBytes() uint64 {
+	if x != nil {
+		return x.RemainingBytes
+	}
+	return 0
+}
+
+func (x *BalancingProgress) GetElapsedNanoseconds() int64 {
+	if x != nil {
+		return x.ElapsedNanoseconds
+	}
+	return 0
+}
+
 // BrokenLink names two running nodes, of which the first cannot connect to the second.
 type BrokenLink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1417,7 +1683,7 @@ type BrokenLink struct {
 
 func (x *BrokenLink) Reset() {
 	*x = BrokenLink{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[21]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1695,7 @@ func (x *BrokenLink) String() string {
 func (*BrokenLink) ProtoMessage() {}
 
 func (x *BrokenLink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[21]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1708,7 @@ func (x *BrokenLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokenLink.ProtoReflect.Descriptor instead.
 func (*BrokenLink) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{21}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BrokenLink) GetFrom() string {
@@ -1469,7 +1735,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[22]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1747,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[22]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1760,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{22}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MemberStatus) GetAddress() string {
@@ -1518,13 +1784,18 @@ type StoreStatus struct {
 	DiskAvailableBytes uint64                 `protobuf:"varint,3,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
 	LatencyNanoseconds int64                  `protobuf:"varint,4,opt,name=latency_nanoseconds,json=latencyNanoseconds,proto3" json:"latency_nanoseconds,omitempty"`
 	HasSlowDisk        bool                   `protobuf:"varint,5,opt,name=has_slow_disk,json=hasSlowDisk,proto3" json:"has_slow_disk,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// is_stalled is that of the last heartbeat. A leader of cluster version 3 does not set it.
+	IsStalled bool `protobuf:"varint,6,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
+	// These are means over the last few seconds.
+	CpuUtilization    float64 `protobuf:"fixed64,40,opt,name=cpu_utilization,json=cpuUtilization,proto3" json:"cpu_utilization,omitempty"`
+	ReadKeysPerSecond float64 `protobuf:"fixed64,41,opt,name=read_keys_per_second,json=readKeysPerSecond,proto3" json:"read_keys_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[23]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1807,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[23]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1820,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{23}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StoreStatus) GetStore() *Store {
@@ -1587,6 +1858,27 @@ func (x *StoreStatus) GetHasSlowDisk() bool {
 	return false
 }
 
+func (x *StoreStatus) GetIsStalled() bool {
+	if x != nil {
+		return x.IsStalled
+	}
+	return false
+}
+
+func (x *StoreStatus) GetCpuUtilization() float64 {
+	if x != nil {
+		return x.CpuUtilization
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetReadKeysPerSecond() float64 {
+	if x != nil {
+		return x.ReadKeysPerSecond
+	}
+	return 0
+}
+
 type GroupStatus struct {
 	state           protoimpl.MessageState     `protogen:"open.v1"`
 	Record          *replicationpb.GroupRecord `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
@@ -1601,7 +1893,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[24]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1905,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[24]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1918,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{24}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GroupStatus) GetRecord() *replicationpb.GroupRecord {
@@ -1689,7 +1981,7 @@ type TableStatus struct {
 
 func (x *TableStatus) Reset() {
 	*x = TableStatus{}
-	mi := &file_internal_api_metapb_service_proto_msgTypes[25]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1993,7 @@ func (x *TableStatus) String() string {
 func (*TableStatus) ProtoMessage() {}
 
 func (x *TableStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_service_proto_msgTypes[25]
+	mi := &file_internal_api_metapb_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +2006,7 @@ func (x *TableStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableStatus.ProtoReflect.Descriptor instead.
 func (*TableStatus) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{25}
+	return file_internal_api_metapb_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TableStatus) GetName() string {
@@ -1778,58 +2070,74 @@ var File_internal_api_metapb_service_proto protoreflect.FileDescriptor
 const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\n" +
 	"!internal/api/metapb/service.proto\x12\n" +
-	"ordex.meta\x1a!internal/api/metapb/records.proto\x1a*internal/api/replicationpb/placement.proto\x1a\"internal/api/storepb/control.proto\"=\n" +
+	"ordex.meta\x1a!internal/api/metapb/records.proto\x1a\"internal/api/metapb/recovery.proto\x1a*internal/api/replicationpb/placement.proto\x1a\"internal/api/storepb/changes.proto\x1a\"internal/api/storepb/control.proto\"=\n" +
 	"\rCommitRequest\x12,\n" +
 	"\acommits\x18\x01 \x03(\v2\x12.ordex.meta.CommitR\acommits\"A\n" +
 	"\vCommitReply\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.ordex.meta.CommitResultR\aresults\"u\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.ordex.meta.CommitResultR\aresults\"\x95\x01\n" +
 	"\fAbortRequest\x12>\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x1a.ordex.meta.TransactionRefR\ftransactions\x12%\n" +
-	"\x0eonly_abandoned\x18\x02 \x01(\bR\ronlyAbandoned\"m\n" +
+	"\x0eonly_abandoned\x18\x02 \x01(\bR\ronlyAbandoned\x12\x1e\n" +
+	"\vis_by_owner\x18\x03 \x01(\bR\tisByOwner\"\x8a\x01\n" +
 	"\rStatusRequest\x12>\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x1a.ordex.meta.TransactionRefR\ftransactions\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\x89\x01\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x1b\n" +
+	"\tgroup_ids\x18\x03 \x03(\rR\bgroupIds\"\xe6\x01\n" +
 	"\vStatusReply\x129\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x1d.ordex.meta.TransactionStatusR\bstatuses\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12!\n" +
-	"\fgc_watermark\x18\x03 \x01(\x04R\vgcWatermark\"T\n" +
+	"\fgc_watermark\x18\x03 \x01(\x04R\vgcWatermark\x12)\n" +
+	"\x10record_watermark\x18\x04 \x01(\x04R\x0frecordWatermark\x120\n" +
+	"\brequired\x18\x05 \x03(\v2\x14.ordex.meta.PositionR\brequired\"T\n" +
 	"\x0eCounterRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x18\n" +
 	"\aminimum\x18\x03 \x01(\x04R\aminimum\"$\n" +
 	"\fCounterReply\x12\x14\n" +
-	"\x05first\x18\x01 \x01(\x04R\x05first\"\x89\x01\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\"\x9e\x02\n" +
 	"\n" +
 	"PinRequest\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x01 \x01(\x04R\tgatewayId\x12'\n" +
-	"\x0foldest_snapshot\x18\x02 \x01(\x04R\x0eoldestSnapshot\x123\n" +
+	"\x0foldest_snapshot\x18\x02 \x01(\x04R\x0eoldestSnapshot\x12$\n" +
+	"\x0eoldest_sent_at\x18\x03 \x01(\x04R\foldestSentAt\x12(\n" +
+	"\x10ended_through_id\x18\x04 \x01(\x04R\x0eendedThroughId\x12\x19\n" +
+	"\bopen_ids\x18\x05 \x03(\x04R\aopenIds\x12(\n" +
+	"\x10oldest_past_read\x18\x06 \x01(\x04R\x0eoldestPastRead\x123\n" +
 	"\x15unreachable_addresses\x18\n" +
-	" \x03(\tR\x14unreachableAddresses\"\x8b\x01\n" +
+	" \x03(\tR\x14unreachableAddresses\"h\n" +
 	"\bPinReply\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12-\n" +
-	"\x05hints\x18\x02 \x01(\v2\x17.ordex.meta.LeaderHintsR\x05hints\x12'\n" +
-	"\x0fregistration_id\x18\x03 \x01(\x06R\x0eregistrationId\"W\n" +
+	"\x05hints\x18\x02 \x01(\v2\x17.ordex.meta.LeaderHintsR\x05hintsJ\x04\b\x03\x10\x04\"W\n" +
 	"\vLeaderHints\x12)\n" +
 	"\x10member_addresses\x18\x01 \x03(\tR\x0fmemberAddresses\x12\x1d\n" +
 	"\n" +
 	"is_stalled\x18\x02 \x01(\bR\tisStalled\"\a\n" +
-	"\x05Empty\"]\n" +
+	"\x05Empty\"x\n" +
 	"\x14RegisterStoreRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04zone\x18\x03 \x01(\tR\x04zone\"w\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x19\n" +
+	"\bstore_id\x18\x04 \x01(\rR\astoreId\"\xad\x01\n" +
 	"\x12RegisterStoreReply\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12'\n" +
-	"\x0fcluster_version\x18\x03 \x01(\rR\x0eclusterVersion\"\xb5\x01\n" +
+	"\x0fcluster_version\x18\x03 \x01(\rR\x0eclusterVersion\x124\n" +
+	"\n" +
+	"row_limits\x18\x04 \x01(\v2\x15.ordex.meta.RowLimitsR\trowLimits\"\x85\x01\n" +
+	"\tRowLimits\x12(\n" +
+	"\x10memory_row_bytes\x18\x01 \x01(\x04R\x0ememoryRowBytes\x12$\n" +
+	"\x0edisk_row_bytes\x18\x02 \x01(\x04R\fdiskRowBytes\x12(\n" +
+	"\x10widest_row_bytes\x18\x03 \x01(\x04R\x0ewidestRowBytes\"\x97\x02\n" +
 	"\vGroupReport\x12.\n" +
 	"\aapplied\x18\x01 \x01(\v2\x14.ordex.meta.PositionR\aapplied\x124\n" +
 	"\x16oldest_intent_snapshot\x18\x02 \x01(\x04R\x14oldestIntentSnapshot\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12!\n" +
-	"\fgc_watermark\x18\x04 \x01(\x04R\vgcWatermark\"\x85\x04\n" +
+	"\fgc_watermark\x18\x04 \x01(\x04R\vgcWatermark\x126\n" +
+	"\acapture\x18< \x01(\v2\x1c.ordex.store.CaptureSettingsR\acapture\x12(\n" +
+	"\x10change_log_bytes\x18= \x01(\x04R\x0echangeLogBytes\"\xbb\x04\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x06R\x06diskId\x12/\n" +
@@ -1844,7 +2152,9 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\x13latency_nanoseconds\x18\f \x01(\x03R\x12latencyNanoseconds\x12\"\n" +
 	"\rhas_slow_disk\x18\r \x01(\bR\vhasSlowDisk\x12\x1d\n" +
 	"\n" +
-	"is_stalled\x18\x0e \x01(\bR\tisStalled\"\xfc\x02\n" +
+	"is_stalled\x18\x0e \x01(\bR\tisStalled\x124\n" +
+	"\n" +
+	"row_limits\x18\x1e \x01(\v2\x15.ordex.meta.RowLimitsR\trowLimits\"\xea\x03\n" +
 	"\x0eHeartbeatReply\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12!\n" +
 	"\fgc_watermark\x18\x02 \x01(\x04R\vgcWatermark\x126\n" +
@@ -1857,7 +2167,10 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\x15unpublished_index_ids\x18\x0f \x03(\rR\x13unpublishedIndexIds\x12-\n" +
 	"\x05hints\x18\x10 \x01(\v2\x17.ordex.meta.LeaderHintsR\x05hints\x12\x1f\n" +
 	"\vis_bypassed\x18\x11 \x01(\bR\n" +
-	"isBypassed\".\n" +
+	"isBypassed\x126\n" +
+	"\acapture\x18< \x01(\v2\x1c.ordex.store.CaptureSettingsR\acapture\x124\n" +
+	"\n" +
+	"row_limits\x18\x1e \x01(\v2\x15.ordex.meta.RowLimitsR\trowLimits\".\n" +
 	"\x0fTopologyRequest\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\rR\bgroupIds\"\xa4\x01\n" +
 	"\rTopologyReply\x126\n" +
@@ -1870,7 +2183,7 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\x0eis_leader_slow\x18\x03 \x01(\bR\fisLeaderSlow\"'\n" +
 	"\n" +
 	"MovesReply\x12\x19\n" +
-	"\bmove_ids\x18\x01 \x03(\x04R\amoveIds\"\xa6\x05\n" +
+	"\bmove_ids\x18\x01 \x03(\x04R\amoveIds\"\x95\x06\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12%\n" +
@@ -1889,20 +2202,30 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\amembers\x18\r \x03(\v2\x18.ordex.meta.MemberStatusR\amembers\x129\n" +
 	"\fbroken_links\x18\x14 \x03(\v2\x16.ordex.meta.BrokenLinkR\vbrokenLinks\x12\x1f\n" +
 	"\vis_balanced\x18\x15 \x01(\bR\n" +
-	"isBalanced\"0\n" +
+	"isBalanced\x12;\n" +
+	"\tbalancing\x18( \x01(\v2\x1d.ordex.meta.BalancingProgressR\tbalancing\x120\n" +
+	"\brecovery\x18P \x01(\v2\x14.ordex.meta.RecoveryR\brecovery\"\x90\x01\n" +
+	"\x11BalancingProgress\x12!\n" +
+	"\fcopied_bytes\x18\x01 \x01(\x04R\vcopiedBytes\x12'\n" +
+	"\x0fremaining_bytes\x18\x02 \x01(\x04R\x0eremainingBytes\x12/\n" +
+	"\x13elapsed_nanoseconds\x18\x03 \x01(\x03R\x12elapsedNanoseconds\"0\n" +
 	"\n" +
 	"BrokenLink\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\">\n" +
 	"\fMemberStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\tR\x05state\"\xed\x01\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\"\xe6\x02\n" +
 	"\vStoreStatus\x12'\n" +
 	"\x05store\x18\x01 \x01(\v2\x11.ordex.meta.StoreR\x05store\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x02 \x01(\x04R\x11diskCapacityBytes\x120\n" +
 	"\x14disk_available_bytes\x18\x03 \x01(\x04R\x12diskAvailableBytes\x12/\n" +
 	"\x13latency_nanoseconds\x18\x04 \x01(\x03R\x12latencyNanoseconds\x12\"\n" +
-	"\rhas_slow_disk\x18\x05 \x01(\bR\vhasSlowDisk\"\xf2\x01\n" +
+	"\rhas_slow_disk\x18\x05 \x01(\bR\vhasSlowDisk\x12\x1d\n" +
+	"\n" +
+	"is_stalled\x18\x06 \x01(\bR\tisStalled\x12'\n" +
+	"\x0fcpu_utilization\x18( \x01(\x01R\x0ecpuUtilization\x12/\n" +
+	"\x14read_keys_per_second\x18) \x01(\x01R\x11readKeysPerSecond\"\xf2\x01\n" +
 	"\vGroupStatus\x126\n" +
 	"\x06record\x18\x01 \x01(\v2\x1e.ordex.replication.GroupRecordR\x06record\x12&\n" +
 	"\x0fleader_store_id\x18\x02 \x01(\rR\rleaderStoreId\x12)\n" +
@@ -1941,7 +2264,7 @@ func file_internal_api_metapb_service_proto_rawDescGZIP() []byte {
 	return file_internal_api_metapb_service_proto_rawDescData
 }
 
-var file_internal_api_metapb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_api_metapb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_api_metapb_service_proto_goTypes = []any{
 	(*CommitRequest)(nil),                   // 0: ordex.meta.CommitRequest
 	(*CommitReply)(nil),                     // 1: ordex.meta.CommitReply
@@ -1956,62 +2279,74 @@ var file_internal_api_metapb_service_proto_goTypes = []any{
 	(*Empty)(nil),                           // 10: ordex.meta.Empty
 	(*RegisterStoreRequest)(nil),            // 11: ordex.meta.RegisterStoreRequest
 	(*RegisterStoreReply)(nil),              // 12: ordex.meta.RegisterStoreReply
-	(*GroupReport)(nil),                     // 13: ordex.meta.GroupReport
-	(*HeartbeatRequest)(nil),                // 14: ordex.meta.HeartbeatRequest
-	(*HeartbeatReply)(nil),                  // 15: ordex.meta.HeartbeatReply
-	(*TopologyRequest)(nil),                 // 16: ordex.meta.TopologyRequest
-	(*TopologyReply)(nil),                   // 17: ordex.meta.TopologyReply
-	(*LeaderReply)(nil),                     // 18: ordex.meta.LeaderReply
-	(*MovesReply)(nil),                      // 19: ordex.meta.MovesReply
-	(*ClusterStatus)(nil),                   // 20: ordex.meta.ClusterStatus
-	(*BrokenLink)(nil),                      // 21: ordex.meta.BrokenLink
-	(*MemberStatus)(nil),                    // 22: ordex.meta.MemberStatus
-	(*StoreStatus)(nil),                     // 23: ordex.meta.StoreStatus
-	(*GroupStatus)(nil),                     // 24: ordex.meta.GroupStatus
-	(*TableStatus)(nil),                     // 25: ordex.meta.TableStatus
-	nil,                                     // 26: ordex.meta.TableStatus.IndexBytesEntry
-	(*Commit)(nil),                          // 27: ordex.meta.Commit
-	(*CommitResult)(nil),                    // 28: ordex.meta.CommitResult
-	(*TransactionRef)(nil),                  // 29: ordex.meta.TransactionRef
-	(*TransactionStatus)(nil),               // 30: ordex.meta.TransactionStatus
-	(*Position)(nil),                        // 31: ordex.meta.Position
-	(*storepb.LoadReport)(nil),              // 32: ordex.store.LoadReport
-	(*replicationpb.StoreReport)(nil),       // 33: ordex.replication.StoreReport
-	(Membership)(0),                         // 34: ordex.meta.Membership
-	(*replicationpb.StoreInstructions)(nil), // 35: ordex.replication.StoreInstructions
-	(*replicationpb.GroupRecord)(nil),       // 36: ordex.replication.GroupRecord
-	(*Store)(nil),                           // 37: ordex.meta.Store
+	(*RowLimits)(nil),                       // 13: ordex.meta.RowLimits
+	(*GroupReport)(nil),                     // 14: ordex.meta.GroupReport
+	(*HeartbeatRequest)(nil),                // 15: ordex.meta.HeartbeatRequest
+	(*HeartbeatReply)(nil),                  // 16: ordex.meta.HeartbeatReply
+	(*TopologyRequest)(nil),                 // 17: ordex.meta.TopologyRequest
+	(*TopologyReply)(nil),                   // 18: ordex.meta.TopologyReply
+	(*LeaderReply)(nil),                     // 19: ordex.meta.LeaderReply
+	(*MovesReply)(nil),                      // 20: ordex.meta.MovesReply
+	(*ClusterStatus)(nil),                   // 21: ordex.meta.ClusterStatus
+	(*BalancingProgress)(nil),               // 22: ordex.meta.BalancingProgress
+	(*BrokenLink)(nil),                      // 23: ordex.meta.BrokenLink
+	(*MemberStatus)(nil),                    // 24: ordex.meta.MemberStatus
+	(*StoreStatus)(nil),                     // 25: ordex.meta.StoreStatus
+	(*GroupStatus)(nil),                     // 26: ordex.meta.GroupStatus
+	(*TableStatus)(nil),                     // 27: ordex.meta.TableStatus
+	nil,                                     // 28: ordex.meta.TableStatus.IndexBytesEntry
+	(*Commit)(nil),                          // 29: ordex.meta.Commit
+	(*CommitResult)(nil),                    // 30: ordex.meta.CommitResult
+	(*TransactionRef)(nil),                  // 31: ordex.meta.TransactionRef
+	(*TransactionStatus)(nil),               // 32: ordex.meta.TransactionStatus
+	(*Position)(nil),                        // 33: ordex.meta.Position
+	(*storepb.CaptureSettings)(nil),         // 34: ordex.store.CaptureSettings
+	(*storepb.LoadReport)(nil),              // 35: ordex.store.LoadReport
+	(*replicationpb.StoreReport)(nil),       // 36: ordex.replication.StoreReport
+	(Membership)(0),                         // 37: ordex.meta.Membership
+	(*replicationpb.StoreInstructions)(nil), // 38: ordex.replication.StoreInstructions
+	(*replicationpb.GroupRecord)(nil),       // 39: ordex.replication.GroupRecord
+	(*Store)(nil),                           // 40: ordex.meta.Store
+	(*Recovery)(nil),                        // 41: ordex.meta.Recovery
 }
 var file_internal_api_metapb_service_proto_depIdxs = []int32{
-	27, // 0: ordex.meta.CommitRequest.commits:type_name -> ordex.meta.Commit
-	28, // 1: ordex.meta.CommitReply.results:type_name -> ordex.meta.CommitResult
-	29, // 2: ordex.meta.AbortRequest.transactions:type_name -> ordex.meta.TransactionRef
-	29, // 3: ordex.meta.StatusRequest.transactions:type_name -> ordex.meta.TransactionRef
-	30, // 4: ordex.meta.StatusReply.statuses:type_name -> ordex.meta.TransactionStatus
-	9,  // 5: ordex.meta.PinReply.hints:type_name -> ordex.meta.LeaderHints
-	31, // 6: ordex.meta.GroupReport.applied:type_name -> ordex.meta.Position
-	13, // 7: ordex.meta.HeartbeatRequest.groups:type_name -> ordex.meta.GroupReport
-	32, // 8: ordex.meta.HeartbeatRequest.load:type_name -> ordex.store.LoadReport
-	33, // 9: ordex.meta.HeartbeatRequest.replicas:type_name -> ordex.replication.StoreReport
-	34, // 10: ordex.meta.HeartbeatReply.membership:type_name -> ordex.meta.Membership
-	35, // 11: ordex.meta.HeartbeatReply.instructions:type_name -> ordex.replication.StoreInstructions
-	9,  // 12: ordex.meta.HeartbeatReply.hints:type_name -> ordex.meta.LeaderHints
-	36, // 13: ordex.meta.TopologyReply.groups:type_name -> ordex.replication.GroupRecord
-	31, // 14: ordex.meta.TopologyReply.required:type_name -> ordex.meta.Position
-	37, // 15: ordex.meta.TopologyReply.stores:type_name -> ordex.meta.Store
-	23, // 16: ordex.meta.ClusterStatus.stores:type_name -> ordex.meta.StoreStatus
-	24, // 17: ordex.meta.ClusterStatus.groups:type_name -> ordex.meta.GroupStatus
-	25, // 18: ordex.meta.ClusterStatus.tables:type_name -> ordex.meta.TableStatus
-	22, // 19: ordex.meta.ClusterStatus.members:type_name -> ordex.meta.MemberStatus
-	21, // 20: ordex.meta.ClusterStatus.broken_links:type_name -> ordex.meta.BrokenLink
-	37, // 21: ordex.meta.StoreStatus.store:type_name -> ordex.meta.Store
-	36, // 22: ordex.meta.GroupStatus.record:type_name -> ordex.replication.GroupRecord
-	26, // 23: ordex.meta.TableStatus.index_bytes:type_name -> ordex.meta.TableStatus.IndexBytesEntry
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	29, // 0: ordex.meta.CommitRequest.commits:type_name -> ordex.meta.Commit
+	30, // 1: ordex.meta.CommitReply.results:type_name -> ordex.meta.CommitResult
+	31, // 2: ordex.meta.AbortRequest.transactions:type_name -> ordex.meta.TransactionRef
+	31, // 3: ordex.meta.StatusRequest.transactions:type_name -> ordex.meta.TransactionRef
+	32, // 4: ordex.meta.StatusReply.statuses:type_name -> ordex.meta.TransactionStatus
+	33, // 5: ordex.meta.StatusReply.required:type_name -> ordex.meta.Position
+	9,  // 6: ordex.meta.PinReply.hints:type_name -> ordex.meta.LeaderHints
+	13, // 7: ordex.meta.RegisterStoreReply.row_limits:type_name -> ordex.meta.RowLimits
+	33, // 8: ordex.meta.GroupReport.applied:type_name -> ordex.meta.Position
+	34, // 9: ordex.meta.GroupReport.capture:type_name -> ordex.store.CaptureSettings
+	14, // 10: ordex.meta.HeartbeatRequest.groups:type_name -> ordex.meta.GroupReport
+	35, // 11: ordex.meta.HeartbeatRequest.load:type_name -> ordex.store.LoadReport
+	36, // 12: ordex.meta.HeartbeatRequest.replicas:type_name -> ordex.replication.StoreReport
+	13, // 13: ordex.meta.HeartbeatRequest.row_limits:type_name -> ordex.meta.RowLimits
+	37, // 14: ordex.meta.HeartbeatReply.membership:type_name -> ordex.meta.Membership
+	38, // 15: ordex.meta.HeartbeatReply.instructions:type_name -> ordex.replication.StoreInstructions
+	9,  // 16: ordex.meta.HeartbeatReply.hints:type_name -> ordex.meta.LeaderHints
+	34, // 17: ordex.meta.HeartbeatReply.capture:type_name -> ordex.store.CaptureSettings
+	13, // 18: ordex.meta.HeartbeatReply.row_limits:type_name -> ordex.meta.RowLimits
+	39, // 19: ordex.meta.TopologyReply.groups:type_name -> ordex.replication.GroupRecord
+	33, // 20: ordex.meta.TopologyReply.required:type_name -> ordex.meta.Position
+	40, // 21: ordex.meta.TopologyReply.stores:type_name -> ordex.meta.Store
+	25, // 22: ordex.meta.ClusterStatus.stores:type_name -> ordex.meta.StoreStatus
+	26, // 23: ordex.meta.ClusterStatus.groups:type_name -> ordex.meta.GroupStatus
+	27, // 24: ordex.meta.ClusterStatus.tables:type_name -> ordex.meta.TableStatus
+	24, // 25: ordex.meta.ClusterStatus.members:type_name -> ordex.meta.MemberStatus
+	23, // 26: ordex.meta.ClusterStatus.broken_links:type_name -> ordex.meta.BrokenLink
+	22, // 27: ordex.meta.ClusterStatus.balancing:type_name -> ordex.meta.BalancingProgress
+	41, // 28: ordex.meta.ClusterStatus.recovery:type_name -> ordex.meta.Recovery
+	40, // 29: ordex.meta.StoreStatus.store:type_name -> ordex.meta.Store
+	39, // 30: ordex.meta.GroupStatus.record:type_name -> ordex.replication.GroupRecord
+	28, // 31: ordex.meta.TableStatus.index_bytes:type_name -> ordex.meta.TableStatus.IndexBytesEntry
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_service_proto_init() }
@@ -2020,13 +2355,14 @@ func file_internal_api_metapb_service_proto_init() {
 		return
 	}
 	file_internal_api_metapb_records_proto_init()
+	file_internal_api_metapb_recovery_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_metapb_service_proto_rawDesc), len(file_internal_api_metapb_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,10 +29,13 @@ type SessionsRequest struct {
 	Signal           *SessionSignal `protobuf:"bytes,2,opt,name=signal,proto3" json:"signal,omitempty"`
 	ListsStatements  bool           `protobuf:"varint,3,opt,name=lists_statements,json=listsStatements,proto3" json:"lists_statements,omitempty"`
 	ResetsStatements bool           `protobuf:"varint,4,opt,name=resets_statements,json=resetsStatements,proto3" json:"resets_statements,omitempty"`
-	// sequence_id, unless 0, limits the list of sessions to those that have it among their sequence_ids.
-	SequenceId    uint32 `protobuf:"varint,5,opt,name=sequence_id,json=sequenceId,proto3" json:"sequence_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// These exist from cluster version 4 on.
+	ListsContention  bool `protobuf:"varint,6,opt,name=lists_contention,json=listsContention,proto3" json:"lists_contention,omitempty"`
+	ResetsContention bool `protobuf:"varint,7,opt,name=resets_contention,json=resetsContention,proto3" json:"resets_contention,omitempty"`
+	ListsUsage       bool `protobuf:"varint,8,opt,name=lists_usage,json=listsUsage,proto3" json:"lists_usage,omitempty"`
+	ResetsUsage      bool `protobuf:"varint,9,opt,name=resets_usage,json=resetsUsage,proto3" json:"resets_usage,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SessionsRequest) Reset() {
@@ -93,11 +96,32 @@ func (x *SessionsRequest) GetResetsStatements() bool {
 	return false
 }
 
-func (x *SessionsRequest) GetSequenceId() uint32 {
+func (x *SessionsRequest) GetListsContention() bool {
 	if x != nil {
-		return x.SequenceId
+		return x.ListsContention
 	}
-	return 0
+	return false
+}
+
+func (x *SessionsRequest) GetResetsContention() bool {
+	if x != nil {
+		return x.ResetsContention
+	}
+	return false
+}
+
+func (x *SessionsRequest) GetListsUsage() bool {
+	if x != nil {
+		return x.ListsUsage
+	}
+	return false
+}
+
+func (x *SessionsRequest) GetResetsUsage() bool {
+	if x != nil {
+		return x.ResetsUsage
+	}
+	return false
 }
 
 // SessionSignal cancels the statement of one session.
@@ -181,8 +205,11 @@ type SessionsReply struct {
 	// omitted_session_count sessions are not listed.
 	OmittedSessionCount uint32 `protobuf:"varint,4,opt,name=omitted_session_count,json=omittedSessionCount,proto3" json:"omitted_session_count,omitempty"`
 	// is_denied reports that the session exists, but that role_ids exclude it.
-	IsDenied      bool                   `protobuf:"varint,5,opt,name=is_denied,json=isDenied,proto3" json:"is_denied,omitempty"`
-	Statements    []*StatementStatistics `protobuf:"bytes,6,rep,name=statements,proto3" json:"statements,omitempty"`
+	IsDenied   bool                   `protobuf:"varint,5,opt,name=is_denied,json=isDenied,proto3" json:"is_denied,omitempty"`
+	Statements []*StatementStatistics `protobuf:"bytes,6,rep,name=statements,proto3" json:"statements,omitempty"`
+	Contention []*KeyContention       `protobuf:"bytes,7,rep,name=contention,proto3" json:"contention,omitempty"`
+	// The keys are index IDs.
+	Usage         map[uint32]*IndexUsage `protobuf:"bytes,8,rep,name=usage,proto3" json:"usage,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +286,135 @@ func (x *SessionsReply) GetStatements() []*StatementStatistics {
 	return nil
 }
 
+func (x *SessionsReply) GetContention() []*KeyContention {
+	if x != nil {
+		return x.Contention
+	}
+	return nil
+}
+
+func (x *SessionsReply) GetUsage() map[uint32]*IndexUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+// IndexUsage has a count for each usage.Counter of the gateway.
+type IndexUsage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Counts        []int64                `protobuf:"varint,1,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexUsage) Reset() {
+	*x = IndexUsage{}
+	mi := &file_internal_api_metapb_sessions_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexUsage) ProtoMessage() {}
+
+func (x *IndexUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_sessions_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexUsage.ProtoReflect.Descriptor instead.
+func (*IndexUsage) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_sessions_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *IndexUsage) GetCounts() []int64 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+// KeyContention is one gateway's part of a row of ordex_contention.
+type KeyContention struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An index ID alone stands for the other keys of that index.
+	Key              []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	WaitCount        int64  `protobuf:"varint,2,opt,name=wait_count,json=waitCount,proto3" json:"wait_count,omitempty"`
+	TotalNanoseconds int64  `protobuf:"varint,3,opt,name=total_nanoseconds,json=totalNanoseconds,proto3" json:"total_nanoseconds,omitempty"`
+	MaxNanoseconds   int64  `protobuf:"varint,4,opt,name=max_nanoseconds,json=maxNanoseconds,proto3" json:"max_nanoseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *KeyContention) Reset() {
+	*x = KeyContention{}
+	mi := &file_internal_api_metapb_sessions_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyContention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyContention) ProtoMessage() {}
+
+func (x *KeyContention) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_sessions_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyContention.ProtoReflect.Descriptor instead.
+func (*KeyContention) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_sessions_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *KeyContention) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *KeyContention) GetWaitCount() int64 {
+	if x != nil {
+		return x.WaitCount
+	}
+	return 0
+}
+
+func (x *KeyContention) GetTotalNanoseconds() int64 {
+	if x != nil {
+		return x.TotalNanoseconds
+	}
+	return 0
+}
+
+func (x *KeyContention) GetMaxNanoseconds() int64 {
+	if x != nil {
+		return x.MaxNanoseconds
+	}
+	return 0
+}
+
 // StatementStatistics is one gateway's part of a row of pg_stat_statements.
 type StatementStatistics struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -275,7 +431,7 @@ type StatementStatistics struct {
 
 func (x *StatementStatistics) Reset() {
 	*x = StatementStatistics{}
-	mi := &file_internal_api_metapb_sessions_proto_msgTypes[3]
+	mi := &file_internal_api_metapb_sessions_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +443,7 @@ func (x *StatementStatistics) String() string {
 func (*StatementStatistics) ProtoMessage() {}
 
 func (x *StatementStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_sessions_proto_msgTypes[3]
+	mi := &file_internal_api_metapb_sessions_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +456,7 @@ func (x *StatementStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementStatistics.ProtoReflect.Descriptor instead.
 func (*StatementStatistics) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_sessions_proto_rawDescGZIP(), []int{3}
+	return file_internal_api_metapb_sessions_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StatementStatistics) GetQueryId() uint64 {
@@ -366,20 +522,16 @@ type Session struct {
 	// transaction_id is 0 until the transaction writes or locks a row.
 	TransactionId uint64 `protobuf:"fixed64,8,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	// wait_event is the type of the lock that the session waits for. The gateway that lists the sessions sets it.
-	WaitEvent string `protobuf:"bytes,9,opt,name=wait_event,json=waitEvent,proto3" json:"wait_event,omitempty"`
-	RoleId    uint32 `protobuf:"varint,10,opt,name=role_id,json=roleId,proto3" json:"role_id,omitempty"`
-	RoleName  string `protobuf:"bytes,11,opt,name=role_name,json=roleName,proto3" json:"role_name,omitempty"`
-	// sequence_ids has the sequences from which the open transaction has taken values.
-	SequenceIds []uint32 `protobuf:"varint,12,rep,packed,name=sequence_ids,json=sequenceIds,proto3" json:"sequence_ids,omitempty"`
-	// written_table_ids has tables whose change by another transaction keeps this one from committing those values.
-	WrittenTableIds []uint32 `protobuf:"varint,13,rep,packed,name=written_table_ids,json=writtenTableIds,proto3" json:"written_table_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	WaitEvent     string `protobuf:"bytes,9,opt,name=wait_event,json=waitEvent,proto3" json:"wait_event,omitempty"`
+	RoleId        uint32 `protobuf:"varint,10,opt,name=role_id,json=roleId,proto3" json:"role_id,omitempty"`
+	RoleName      string `protobuf:"bytes,11,opt,name=role_name,json=roleName,proto3" json:"role_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_api_metapb_sessions_proto_msgTypes[4]
+	mi := &file_internal_api_metapb_sessions_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +543,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_sessions_proto_msgTypes[4]
+	mi := &file_internal_api_metapb_sessions_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +556,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_sessions_proto_rawDescGZIP(), []int{4}
+	return file_internal_api_metapb_sessions_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Session) GetProcessId() int32 {
@@ -484,33 +636,22 @@ func (x *Session) GetRoleName() string {
 	return ""
 }
 
-func (x *Session) GetSequenceIds() []uint32 {
-	if x != nil {
-		return x.SequenceIds
-	}
-	return nil
-}
-
-func (x *Session) GetWrittenTableIds() []uint32 {
-	if x != nil {
-		return x.WrittenTableIds
-	}
-	return nil
-}
-
 var File_internal_api_metapb_sessions_proto protoreflect.FileDescriptor
 
 const file_internal_api_metapb_sessions_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/api/metapb/sessions.proto\x12\n" +
-	"ordex.meta\"\xe9\x01\n" +
+	"ordex.meta\"\xea\x02\n" +
 	"\x0fSessionsRequest\x12*\n" +
 	"\x11sender_gateway_id\x18\x01 \x01(\x04R\x0fsenderGatewayId\x121\n" +
 	"\x06signal\x18\x02 \x01(\v2\x19.ordex.meta.SessionSignalR\x06signal\x12)\n" +
 	"\x10lists_statements\x18\x03 \x01(\bR\x0flistsStatements\x12+\n" +
-	"\x11resets_statements\x18\x04 \x01(\bR\x10resetsStatements\x12\x1f\n" +
-	"\vsequence_id\x18\x05 \x01(\rR\n" +
-	"sequenceId\"\x9c\x01\n" +
+	"\x11resets_statements\x18\x04 \x01(\bR\x10resetsStatements\x12)\n" +
+	"\x10lists_contention\x18\x06 \x01(\bR\x0flistsContention\x12+\n" +
+	"\x11resets_contention\x18\a \x01(\bR\x10resetsContention\x12\x1f\n" +
+	"\vlists_usage\x18\b \x01(\bR\n" +
+	"listsUsage\x12!\n" +
+	"\fresets_usage\x18\t \x01(\bR\vresetsUsageJ\x04\b\x05\x10\x06\"\x9c\x01\n" +
 	"\rSessionSignal\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x05R\tprocessId\x12\x1e\n" +
@@ -520,7 +661,7 @@ const file_internal_api_metapb_sessions_proto_rawDesc = "" +
 	"\n" +
 	"cancel_key\x18\x03 \x01(\fH\x00R\tcancelKey\x88\x01\x01\x12\x19\n" +
 	"\brole_ids\x18\x04 \x03(\rR\aroleIdsB\r\n" +
-	"\v_cancel_key\"\xa5\x02\n" +
+	"\v_cancel_key\"\xee\x03\n" +
 	"\rSessionsReply\x12/\n" +
 	"\bsessions\x18\x01 \x03(\v2\x13.ordex.meta.SessionR\bsessions\x12\x1f\n" +
 	"\vis_signaled\x18\x02 \x01(\bR\n" +
@@ -530,7 +671,24 @@ const file_internal_api_metapb_sessions_proto_rawDesc = "" +
 	"\tis_denied\x18\x05 \x01(\bR\bisDenied\x12?\n" +
 	"\n" +
 	"statements\x18\x06 \x03(\v2\x1f.ordex.meta.StatementStatisticsR\n" +
-	"statements\"\xf5\x01\n" +
+	"statements\x129\n" +
+	"\n" +
+	"contention\x18\a \x03(\v2\x19.ordex.meta.KeyContentionR\n" +
+	"contention\x12:\n" +
+	"\x05usage\x18\b \x03(\v2$.ordex.meta.SessionsReply.UsageEntryR\x05usage\x1aP\n" +
+	"\n" +
+	"UsageEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.ordex.meta.IndexUsageR\x05value:\x028\x01\"$\n" +
+	"\n" +
+	"IndexUsage\x12\x16\n" +
+	"\x06counts\x18\x01 \x03(\x03R\x06counts\"\x96\x01\n" +
+	"\rKeyContention\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
+	"\n" +
+	"wait_count\x18\x02 \x01(\x03R\twaitCount\x12+\n" +
+	"\x11total_nanoseconds\x18\x03 \x01(\x03R\x10totalNanoseconds\x12'\n" +
+	"\x0fmax_nanoseconds\x18\x04 \x01(\x03R\x0emaxNanoseconds\"\xf5\x01\n" +
 	"\x13StatementStatistics\x12\x19\n" +
 	"\bquery_id\x18\x01 \x01(\x06R\aqueryId\x12\x14\n" +
 	"\x05query\x18\x02 \x01(\tR\x05query\x12\x1d\n" +
@@ -539,7 +697,7 @@ const file_internal_api_metapb_sessions_proto_rawDesc = "" +
 	"\trow_count\x18\x04 \x01(\x03R\browCount\x12\x1b\n" +
 	"\tkey_count\x18\x05 \x01(\x03R\bkeyCount\x12+\n" +
 	"\x11total_nanoseconds\x18\x06 \x01(\x03R\x10totalNanoseconds\x12'\n" +
-	"\x0fmax_nanoseconds\x18\a \x01(\x03R\x0emaxNanoseconds\"\xad\x03\n" +
+	"\x0fmax_nanoseconds\x18\a \x01(\x03R\x0emaxNanoseconds\"\xea\x02\n" +
 	"\aSession\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x05R\tprocessId\x12)\n" +
@@ -555,9 +713,7 @@ const file_internal_api_metapb_sessions_proto_rawDesc = "" +
 	"wait_event\x18\t \x01(\tR\twaitEvent\x12\x17\n" +
 	"\arole_id\x18\n" +
 	" \x01(\rR\x06roleId\x12\x1b\n" +
-	"\trole_name\x18\v \x01(\tR\broleName\x12!\n" +
-	"\fsequence_ids\x18\f \x03(\rR\vsequenceIds\x12*\n" +
-	"\x11written_table_ids\x18\r \x03(\rR\x0fwrittenTableIdsB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
+	"\trole_name\x18\v \x01(\tR\broleNameJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
 
 var (
 	file_internal_api_metapb_sessions_proto_rawDescOnce sync.Once
@@ -571,23 +727,29 @@ func file_internal_api_metapb_sessions_proto_rawDescGZIP() []byte {
 	return file_internal_api_metapb_sessions_proto_rawDescData
 }
 
-var file_internal_api_metapb_sessions_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_api_metapb_sessions_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_api_metapb_sessions_proto_goTypes = []any{
 	(*SessionsRequest)(nil),     // 0: ordex.meta.SessionsRequest
 	(*SessionSignal)(nil),       // 1: ordex.meta.SessionSignal
 	(*SessionsReply)(nil),       // 2: ordex.meta.SessionsReply
-	(*StatementStatistics)(nil), // 3: ordex.meta.StatementStatistics
-	(*Session)(nil),             // 4: ordex.meta.Session
+	(*IndexUsage)(nil),          // 3: ordex.meta.IndexUsage
+	(*KeyContention)(nil),       // 4: ordex.meta.KeyContention
+	(*StatementStatistics)(nil), // 5: ordex.meta.StatementStatistics
+	(*Session)(nil),             // 6: ordex.meta.Session
+	nil,                         // 7: ordex.meta.SessionsReply.UsageEntry
 }
 var file_internal_api_metapb_sessions_proto_depIdxs = []int32{
 	1, // 0: ordex.meta.SessionsRequest.signal:type_name -> ordex.meta.SessionSignal
-	4, // 1: ordex.meta.SessionsReply.sessions:type_name -> ordex.meta.Session
-	3, // 2: ordex.meta.SessionsReply.statements:type_name -> ordex.meta.StatementStatistics
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 1: ordex.meta.SessionsReply.sessions:type_name -> ordex.meta.Session
+	5, // 2: ordex.meta.SessionsReply.statements:type_name -> ordex.meta.StatementStatistics
+	4, // 3: ordex.meta.SessionsReply.contention:type_name -> ordex.meta.KeyContention
+	7, // 4: ordex.meta.SessionsReply.usage:type_name -> ordex.meta.SessionsReply.UsageEntry
+	3, // 5: ordex.meta.SessionsReply.UsageEntry.value:type_name -> ordex.meta.IndexUsage
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_sessions_proto_init() }
@@ -602,7 +764,7 @@ func file_internal_api_metapb_sessions_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_metapb_sessions_proto_rawDesc), len(file_internal_api_metapb_sessions_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

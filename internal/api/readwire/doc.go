@@ -12,9 +12,9 @@
 // A group record applies to the items after it, so one request can address every group of a store.
 // Commit records precede the first group record.
 //
-// A reply is the request ID, the count of keys read, the service time, and one result per item in request order:
+// A reply is the request ID, the counts of keys read and of cache misses, the service time, and one result per item in request order:
 //
-//	reply:  id u64 | keys read u32 | service time in µs u32 | result...
+//	reply:  id u64 | keys read u24 | cache misses u8 | service time in µs u32 | result...
 //	result: code u8 | [data] | [resume key | needed bytes]
 //
 // Fixed-width integers are little-endian, the others are uvarints, and byte strings have a uvarint

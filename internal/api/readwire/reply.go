@@ -2,6 +2,7 @@ package readwire
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"time"
 
@@ -46,7 +47,12 @@ type Result struct {
 	NeededBytes int
 }
 
-const replyHeaderBytes = 8 + 4 + 4
+const (
+	// The header has the ID, the keys read, the cache misses and the service time.
+	replyHeaderBytes     = 8 + 3 + 1 + 4
+	cacheMissCountOffset = 8 + 3
+	maxKeysRead          = 1<<24 - 1
+)
 
 // AppendReplyHeader begins the reply to request id.
 func AppendReplyHeader(buffer []byte, id uint64) []byte {
@@ -55,7 +61,13 @@ func AppendReplyHeader(buffer []byte, id uint64) []byte {
 
 // SetKeysRead records in reply, which begins with its header, how many keys the store examined.
 func SetKeysRead(reply []byte, count int) {
-	binary.LittleEndian.PutUint32(reply[8:], uint32(count))
+	binary.LittleEndian.PutUint32(reply[8:], uint32(min(count, maxKeysRead)))
+}
+
+// SetCacheMissCount records in reply, up to 255, the device reads that it needed although the store's caches were full.
+// It follows SetKeysRead, and requires version.Sale.
+func SetCacheMissCount(reply []byte, count int) {
+	reply[cacheMissCountOffset] = uint8(min(count, math.MaxUint8))
 }
 
 // SetServiceTime records in reply the time since its request reached the store's kernel.
@@ -90,9 +102,9 @@ func AppendResult(buffer []byte, result *Result) []byte {
 
 // ReplyReader iterates over the results of a reply.
 type ReplyReader struct {
-	ID       uint64
-	KeysRead int
-	input    varint.Reader
+	ID                       uint64
+	KeysRead, CacheMissCount int
+	input                    varint.Reader
 }
 
 // Reset decodes the header of message and positions the reader before the first result.
@@ -102,7 +114,8 @@ func (r *ReplyReader) Reset(message []byte) error {
 		return ErrMalformed
 	}
 	r.ID = binary.LittleEndian.Uint64(message)
-	r.KeysRead = int(binary.LittleEndian.Uint32(message[8:]))
+	r.KeysRead = int(binary.LittleEndian.Uint32(message[8:]) & maxKeysRead)
+	r.CacheMissCount = int(message[cacheMissCountOffset])
 	r.input = varint.NewReader(message[replyHeaderBytes:])
 	return nil
 }

@@ -27,7 +27,7 @@ const (
 	// Only report the state.
 	ControlRequest_ACTION_INSPECT ControlRequest_Action = 0
 	// Leave all epochs below epoch for good, creating the replica if necessary.
-	ControlRequest_ACTION_FENCE ControlRequest_Action = 1
+	ControlRequest_ACTION_PROMISE ControlRequest_Action = 1
 	// Start the epoch of membership from the log of replica_id.
 	ControlRequest_ACTION_FORM ControlRequest_Action = 2
 	// Delete replica_id, unless it has seen a later epoch or record_version, or has an entry above max_index.
@@ -38,13 +38,13 @@ const (
 var (
 	ControlRequest_Action_name = map[int32]string{
 		0: "ACTION_INSPECT",
-		1: "ACTION_FENCE",
+		1: "ACTION_PROMISE",
 		2: "ACTION_FORM",
 		3: "ACTION_REMOVE",
 	}
 	ControlRequest_Action_value = map[string]int32{
 		"ACTION_INSPECT": 0,
-		"ACTION_FENCE":   1,
+		"ACTION_PROMISE": 1,
 		"ACTION_FORM":    2,
 		"ACTION_REMOVE":  3,
 	}
@@ -74,7 +74,7 @@ func (x ControlRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ControlRequest_Action.Descriptor instead.
 func (ControlRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // LogPosition is the wire form of replication.Position.
@@ -133,7 +133,7 @@ func (x *LogPosition) GetIndex() uint64 {
 // Member is one incarnation of a replica.
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The Raft ID, chosen at random whenever the replica starts or is fenced.
+	// The Raft ID, chosen at random whenever the replica starts or promises an epoch.
 	ReplicaId     uint64 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	Node          *Node  `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	IsLearner     bool   `protobuf:"varint,3,opt,name=is_learner,json=isLearner,proto3" json:"is_learner,omitempty"`
@@ -397,6 +397,83 @@ func (x *MetaRecord) GetCommittedChange() *VoterChange {
 	return nil
 }
 
+// MetaIdentity is what a member of meta keeps in its runtime directory. No message has it.
+type MetaIdentity struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaId     uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Vote          uint64                 `protobuf:"varint,3,opt,name=vote,proto3" json:"vote,omitempty"`
+	Membership    *Membership            `protobuf:"bytes,4,opt,name=membership,proto3" json:"membership,omitempty"`
+	Acknowledged  *LogPosition           `protobuf:"bytes,5,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MetaIdentity) Reset() {
+	*x = MetaIdentity{}
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetaIdentity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetaIdentity) ProtoMessage() {}
+
+func (x *MetaIdentity) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetaIdentity.ProtoReflect.Descriptor instead.
+func (*MetaIdentity) Descriptor() ([]byte, []int) {
+	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MetaIdentity) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *MetaIdentity) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *MetaIdentity) GetVote() uint64 {
+	if x != nil {
+		return x.Vote
+	}
+	return 0
+}
+
+func (x *MetaIdentity) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+func (x *MetaIdentity) GetAcknowledged() *LogPosition {
+	if x != nil {
+		return x.Acknowledged
+	}
+	return nil
+}
+
 // JoinRequest asks the leader for admission.
 type JoinRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -414,7 +491,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[5]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +503,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[5]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +516,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JoinRequest) GetGroupId() uint32 {
@@ -500,7 +577,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[6]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +589,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[6]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +602,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Admission) GetGroupId() uint32 {
@@ -580,7 +657,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[7]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +669,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[7]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +682,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotHeader) GetGroupId() uint32 {
@@ -662,13 +739,15 @@ type ControlRequest struct {
 	Membership    *Membership            `protobuf:"bytes,7,opt,name=membership,proto3" json:"membership,omitempty"`
 	RecordVersion uint64                 `protobuf:"varint,8,opt,name=record_version,json=recordVersion,proto3" json:"record_version,omitempty"`
 	MaxIndex      uint64                 `protobuf:"varint,9,opt,name=max_index,json=maxIndex,proto3" json:"max_index,omitempty"`
+	// command is the first entry of a forced epoch. From cluster version 4 on.
+	Command       []byte `protobuf:"bytes,10,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControlRequest) Reset() {
 	*x = ControlRequest{}
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[8]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +759,7 @@ func (x *ControlRequest) String() string {
 func (*ControlRequest) ProtoMessage() {}
 
 func (x *ControlRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[8]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +772,7 @@ func (x *ControlRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRequest.ProtoReflect.Descriptor instead.
 func (*ControlRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ControlRequest) GetAction() ControlRequest_Action {
@@ -759,6 +838,13 @@ func (x *ControlRequest) GetMaxIndex() uint64 {
 	return 0
 }
 
+func (x *ControlRequest) GetCommand() []byte {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
 // ReplicaState answers a ControlRequest. A node without a replica answers as for an empty log.
 type ReplicaState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -769,14 +855,16 @@ type ReplicaState struct {
 	// Set only by members of meta.
 	MetaRecord *MetaRecord `protobuf:"bytes,5,opt,name=meta_record,json=metaRecord,proto3" json:"meta_record,omitempty"`
 	// The last change in the log, or the committed one if that is newer.
-	LastChange    *VoterChange `protobuf:"bytes,6,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
+	LastChange *VoterChange `protobuf:"bytes,6,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
+	// The members of meta, if the request had no node_id.
+	Members       []*Node `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[9]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +876,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_replicationpb_control_proto_msgTypes[9]
+	mi := &file_internal_api_replicationpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +889,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_api_replicationpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaState) GetReport() *ReplicaReport {
@@ -846,6 +934,13 @@ func (x *ReplicaState) GetLastChange() *VoterChange {
 	return nil
 }
 
+func (x *ReplicaState) GetMembers() []*Node {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
 var File_internal_api_replicationpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_api_replicationpb_control_proto_rawDesc = "" +
@@ -877,7 +972,16 @@ const file_internal_api_replicationpb_control_proto_rawDesc = "" +
 	"MetaRecord\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12I\n" +
-	"\x10committed_change\x18\x02 \x01(\v2\x1e.ordex.replication.VoterChangeR\x0fcommittedChange\"\xf2\x01\n" +
+	"\x10committed_change\x18\x02 \x01(\v2\x1e.ordex.replication.VoterChangeR\x0fcommittedChange\"\xd8\x01\n" +
+	"\fMetaIdentity\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
+	"\x04vote\x18\x03 \x01(\x04R\x04vote\x12=\n" +
+	"\n" +
+	"membership\x18\x04 \x01(\v2\x1d.ordex.replication.MembershipR\n" +
+	"membership\x12B\n" +
+	"\facknowledged\x18\x05 \x01(\v2\x1e.ordex.replication.LogPositionR\facknowledged\"\xf2\x01\n" +
 	"\vJoinRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x121\n" +
 	"\x06member\x18\x02 \x01(\v2\x19.ordex.replication.MemberR\x06member\x128\n" +
@@ -906,7 +1010,7 @@ const file_internal_api_replicationpb_control_proto_rawDesc = "" +
 	"membership\x18\x05 \x01(\v2\x1d.ordex.replication.MembershipR\n" +
 	"membership\x12I\n" +
 	"\x10committed_change\x18\n" +
-	" \x01(\v2\x1e.ordex.replication.VoterChangeR\x0fcommittedChange\"\xce\x03\n" +
+	" \x01(\v2\x1e.ordex.replication.VoterChangeR\x0fcommittedChange\"\xea\x03\n" +
 	"\x0eControlRequest\x12@\n" +
 	"\x06action\x18\x01 \x01(\x0e2(.ordex.replication.ControlRequest.ActionR\x06action\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x19\n" +
@@ -919,12 +1023,14 @@ const file_internal_api_replicationpb_control_proto_rawDesc = "" +
 	"membership\x18\a \x01(\v2\x1d.ordex.replication.MembershipR\n" +
 	"membership\x12%\n" +
 	"\x0erecord_version\x18\b \x01(\x04R\rrecordVersion\x12\x1b\n" +
-	"\tmax_index\x18\t \x01(\x04R\bmaxIndex\"R\n" +
+	"\tmax_index\x18\t \x01(\x04R\bmaxIndex\x12\x18\n" +
+	"\acommand\x18\n" +
+	" \x01(\fR\acommand\"T\n" +
 	"\x06Action\x12\x12\n" +
-	"\x0eACTION_INSPECT\x10\x00\x12\x10\n" +
-	"\fACTION_FENCE\x10\x01\x12\x0f\n" +
+	"\x0eACTION_INSPECT\x10\x00\x12\x12\n" +
+	"\x0eACTION_PROMISE\x10\x01\x12\x0f\n" +
 	"\vACTION_FORM\x10\x02\x12\x11\n" +
-	"\rACTION_REMOVE\x10\x03\"\xcb\x02\n" +
+	"\rACTION_REMOVE\x10\x03\"\xfe\x02\n" +
 	"\fReplicaState\x128\n" +
 	"\x06report\x18\x01 \x01(\v2 .ordex.replication.ReplicaReportR\x06report\x12%\n" +
 	"\x0epromised_epoch\x18\x02 \x01(\rR\rpromisedEpoch\x122\n" +
@@ -933,7 +1039,8 @@ const file_internal_api_replicationpb_control_proto_rawDesc = "" +
 	"\vmeta_record\x18\x05 \x01(\v2\x1d.ordex.replication.MetaRecordR\n" +
 	"metaRecord\x12?\n" +
 	"\vlast_change\x18\x06 \x01(\v2\x1e.ordex.replication.VoterChangeR\n" +
-	"lastChangeB4Z2ordex.invalid/ordex.git/internal/api/replicationpbb\x06proto3"
+	"lastChange\x121\n" +
+	"\amembers\x18\a \x03(\v2\x17.ordex.replication.NodeR\amembersB4Z2ordex.invalid/ordex.git/internal/api/replicationpbb\x06proto3"
 
 var (
 	file_internal_api_replicationpb_control_proto_rawDescOnce sync.Once
@@ -948,7 +1055,7 @@ func file_internal_api_replicationpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_api_replicationpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_api_replicationpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_api_replicationpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_api_replicationpb_control_proto_goTypes = []any{
 	(ControlRequest_Action)(0), // 0: ordex.replication.ControlRequest.Action
 	(*LogPosition)(nil),        // 1: ordex.replication.LogPosition
@@ -956,38 +1063,42 @@ var file_internal_api_replicationpb_control_proto_goTypes = []any{
 	(*Membership)(nil),         // 3: ordex.replication.Membership
 	(*VoterChange)(nil),        // 4: ordex.replication.VoterChange
 	(*MetaRecord)(nil),         // 5: ordex.replication.MetaRecord
-	(*JoinRequest)(nil),        // 6: ordex.replication.JoinRequest
-	(*Admission)(nil),          // 7: ordex.replication.Admission
-	(*SnapshotHeader)(nil),     // 8: ordex.replication.SnapshotHeader
-	(*ControlRequest)(nil),     // 9: ordex.replication.ControlRequest
-	(*ReplicaState)(nil),       // 10: ordex.replication.ReplicaState
-	(*Node)(nil),               // 11: ordex.replication.Node
-	(*ReplicaReport)(nil),      // 12: ordex.replication.ReplicaReport
+	(*MetaIdentity)(nil),       // 6: ordex.replication.MetaIdentity
+	(*JoinRequest)(nil),        // 7: ordex.replication.JoinRequest
+	(*Admission)(nil),          // 8: ordex.replication.Admission
+	(*SnapshotHeader)(nil),     // 9: ordex.replication.SnapshotHeader
+	(*ControlRequest)(nil),     // 10: ordex.replication.ControlRequest
+	(*ReplicaState)(nil),       // 11: ordex.replication.ReplicaState
+	(*Node)(nil),               // 12: ordex.replication.Node
+	(*ReplicaReport)(nil),      // 13: ordex.replication.ReplicaReport
 }
 var file_internal_api_replicationpb_control_proto_depIdxs = []int32{
-	11, // 0: ordex.replication.Member.node:type_name -> ordex.replication.Node
+	12, // 0: ordex.replication.Member.node:type_name -> ordex.replication.Node
 	2,  // 1: ordex.replication.Membership.members:type_name -> ordex.replication.Member
 	1,  // 2: ordex.replication.VoterChange.position:type_name -> ordex.replication.LogPosition
 	4,  // 3: ordex.replication.MetaRecord.committed_change:type_name -> ordex.replication.VoterChange
-	2,  // 4: ordex.replication.JoinRequest.member:type_name -> ordex.replication.Member
-	1,  // 5: ordex.replication.JoinRequest.applied:type_name -> ordex.replication.LogPosition
-	3,  // 6: ordex.replication.Admission.membership:type_name -> ordex.replication.Membership
-	1,  // 7: ordex.replication.Admission.applied:type_name -> ordex.replication.LogPosition
-	1,  // 8: ordex.replication.SnapshotHeader.position:type_name -> ordex.replication.LogPosition
-	3,  // 9: ordex.replication.SnapshotHeader.membership:type_name -> ordex.replication.Membership
-	4,  // 10: ordex.replication.SnapshotHeader.committed_change:type_name -> ordex.replication.VoterChange
-	0,  // 11: ordex.replication.ControlRequest.action:type_name -> ordex.replication.ControlRequest.Action
-	1,  // 12: ordex.replication.ControlRequest.required:type_name -> ordex.replication.LogPosition
-	3,  // 13: ordex.replication.ControlRequest.membership:type_name -> ordex.replication.Membership
-	12, // 14: ordex.replication.ReplicaState.report:type_name -> ordex.replication.ReplicaReport
-	1,  // 15: ordex.replication.ReplicaState.last:type_name -> ordex.replication.LogPosition
-	5,  // 16: ordex.replication.ReplicaState.meta_record:type_name -> ordex.replication.MetaRecord
-	4,  // 17: ordex.replication.ReplicaState.last_change:type_name -> ordex.replication.VoterChange
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	3,  // 4: ordex.replication.MetaIdentity.membership:type_name -> ordex.replication.Membership
+	1,  // 5: ordex.replication.MetaIdentity.acknowledged:type_name -> ordex.replication.LogPosition
+	2,  // 6: ordex.replication.JoinRequest.member:type_name -> ordex.replication.Member
+	1,  // 7: ordex.replication.JoinRequest.applied:type_name -> ordex.replication.LogPosition
+	3,  // 8: ordex.replication.Admission.membership:type_name -> ordex.replication.Membership
+	1,  // 9: ordex.replication.Admission.applied:type_name -> ordex.replication.LogPosition
+	1,  // 10: ordex.replication.SnapshotHeader.position:type_name -> ordex.replication.LogPosition
+	3,  // 11: ordex.replication.SnapshotHeader.membership:type_name -> ordex.replication.Membership
+	4,  // 12: ordex.replication.SnapshotHeader.committed_change:type_name -> ordex.replication.VoterChange
+	0,  // 13: ordex.replication.ControlRequest.action:type_name -> ordex.replication.ControlRequest.Action
+	1,  // 14: ordex.replication.ControlRequest.required:type_name -> ordex.replication.LogPosition
+	3,  // 15: ordex.replication.ControlRequest.membership:type_name -> ordex.replication.Membership
+	13, // 16: ordex.replication.ReplicaState.report:type_name -> ordex.replication.ReplicaReport
+	1,  // 17: ordex.replication.ReplicaState.last:type_name -> ordex.replication.LogPosition
+	5,  // 18: ordex.replication.ReplicaState.meta_record:type_name -> ordex.replication.MetaRecord
+	4,  // 19: ordex.replication.ReplicaState.last_change:type_name -> ordex.replication.VoterChange
+	12, // 20: ordex.replication.ReplicaState.members:type_name -> ordex.replication.Node
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_replicationpb_control_proto_init() }
@@ -1002,7 +1113,7 @@ func file_internal_api_replicationpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_replicationpb_control_proto_rawDesc), len(file_internal_api_replicationpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -37,8 +37,10 @@ type GroupRecord struct {
 	IsRepair bool `protobuf:"varint,6,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
 	// The group has no leader, and gets no new range.
 	IsUnavailable bool `protobuf:"varint,7,opt,name=is_unavailable,json=isUnavailable,proto3" json:"is_unavailable,omitempty"`
-	// The group was lost and owned no keys. Its record has no stores, and only keeps the ID from being used again.
-	IsDropped     bool `protobuf:"varint,8,opt,name=is_dropped,json=isDropped,proto3" json:"is_dropped,omitempty"`
+	// The group was lost or drained, and owned no keys. Its record has no stores, and only keeps the ID from being used again.
+	IsDropped bool `protobuf:"varint,8,opt,name=is_dropped,json=isDropped,proto3" json:"is_dropped,omitempty"`
+	// The group gives its ranges to others, and is then dropped.
+	IsDraining    bool `protobuf:"varint,40,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +127,13 @@ func (x *GroupRecord) GetIsUnavailable() bool {
 func (x *GroupRecord) GetIsDropped() bool {
 	if x != nil {
 		return x.IsDropped
+	}
+	return false
+}
+
+func (x *GroupRecord) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
 	}
 	return false
 }
@@ -493,7 +502,7 @@ var File_internal_api_replicationpb_placement_proto protoreflect.FileDescriptor
 
 const file_internal_api_replicationpb_placement_proto_rawDesc = "" +
 	"\n" +
-	"*internal/api/replicationpb/placement.proto\x12\x11ordex.replication\"\xf7\x01\n" +
+	"*internal/api/replicationpb/placement.proto\x12\x11ordex.replication\"\x98\x02\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -503,7 +512,9 @@ const file_internal_api_replicationpb_placement_proto_rawDesc = "" +
 	"\tis_repair\x18\x06 \x01(\bR\bisRepair\x12%\n" +
 	"\x0eis_unavailable\x18\a \x01(\bR\risUnavailable\x12\x1d\n" +
 	"\n" +
-	"is_dropped\x18\b \x01(\bR\tisDropped\"0\n" +
+	"is_dropped\x18\b \x01(\bR\tisDropped\x12\x1f\n" +
+	"\vis_draining\x18( \x01(\bR\n" +
+	"isDraining\"0\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xf8\x02\n" +

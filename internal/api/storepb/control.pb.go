@@ -533,10 +533,12 @@ func (x *SpanSize) GetSplitKeys() [][]byte {
 
 // LoadReport describes the traffic of a store since its previous report, in a bounded size.
 type LoadReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Samples       []*LoadSample          `protobuf:"bytes,1,rep,name=samples,proto3" json:"samples,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Samples []*LoadSample          `protobuf:"bytes,1,rep,name=samples,proto3" json:"samples,omitempty"`
+	// cpu_utilization is the CPU time of the process, as a fraction of that of its cores.
+	CpuUtilization float64 `protobuf:"fixed64,2,opt,name=cpu_utilization,json=cpuUtilization,proto3" json:"cpu_utilization,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LoadReport) Reset() {
@@ -574,6 +576,13 @@ func (x *LoadReport) GetSamples() []*LoadSample {
 		return x.Samples
 	}
 	return nil
+}
+
+func (x *LoadReport) GetCpuUtilization() float64 {
+	if x != nil {
+		return x.CpuUtilization
+	}
+	return 0
 }
 
 // LoadSample attributes an amount of traffic to one key drawn from it. Summed over the samples in
@@ -694,10 +703,11 @@ const file_internal_api_storepb_control_proto_rawDesc = "" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x1b\n" +
 	"\tkey_count\x18\x02 \x01(\x04R\bkeyCount\x12\x1d\n" +
 	"\n" +
-	"split_keys\x18\x03 \x03(\fR\tsplitKeys\"?\n" +
+	"split_keys\x18\x03 \x03(\fR\tsplitKeys\"h\n" +
 	"\n" +
 	"LoadReport\x121\n" +
-	"\asamples\x18\x01 \x03(\v2\x17.ordex.store.LoadSampleR\asamples\"\x9e\x01\n" +
+	"\asamples\x18\x01 \x03(\v2\x17.ordex.store.LoadSampleR\asamples\x12'\n" +
+	"\x0fcpu_utilization\x18\x02 \x01(\x01R\x0ecpuUtilization\"\x9e\x01\n" +
 	"\n" +
 	"LoadSample\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x10\n" +

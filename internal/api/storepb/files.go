@@ -9,6 +9,8 @@ const (
 	MethodFetchFiles transport.Method = 137 // a stream of one FetchFilesRequest; empty chunks until it is done
 	MethodScrub      transport.Method = 138 // ScrubRequest; ScrubReply
 	MethodErase      transport.Method = 139 // EraseRequest; EraseReply
+	// MethodListCachedKeys has the checksum of a file. Its reply is empty, or has the keys of that file in the row cache.
+	MethodListCachedKeys transport.Method = 134
 )
 
 // ListChecksums returns the distinct files that extents name.

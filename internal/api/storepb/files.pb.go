@@ -613,7 +613,7 @@ func (x *DroppedFields) GetPositions() []uint32 {
 
 type EraseReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// index_ids has the indexes with entries in the store's segment files. An earlier release does not set has_index_ids.
+	// index_ids has the indexes with entries in the store's segment files. The command of cluster version 3 requires has_index_ids.
 	IndexIds      []uint32 `protobuf:"varint,1,rep,packed,name=index_ids,json=indexIds,proto3" json:"index_ids,omitempty"`
 	HasIndexIds   bool     `protobuf:"varint,2,opt,name=has_index_ids,json=hasIndexIds,proto3" json:"has_index_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields

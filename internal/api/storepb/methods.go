@@ -8,6 +8,7 @@ const (
 	MethodPrepare transport.Method = 82  // PrepareRequest
 	MethodResolve transport.Method = 83  // ResolveRequest
 	MethodUndo    transport.Method = 120 // UndoRequest
+	MethodAcquire transport.Method = 130 // AcquireRequest
 )
 
 // MethodDecisions is a message to the leader of a group: ResolveRequest. The leader takes all steps of the
@@ -23,3 +24,9 @@ const (
 
 // MethodImport goes from the source of a move to the destination's leader: ImportRequest; Outcome.
 const MethodImport transport.Method = 89
+
+// The calls of a recovery, from cluster version 4 on.
+const (
+	MethodInspect transport.Method = 186 // InspectRequest to any store; InspectReply
+	MethodRecover transport.Method = 187 // RecoverRequest to a leader; Outcome
+)

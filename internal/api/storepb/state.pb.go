@@ -40,8 +40,10 @@ type ImportRequest struct {
 	SourceAddress string `protobuf:"bytes,9,opt,name=source_address,json=sourceAddress,proto3" json:"source_address,omitempty"`
 	// sequence numbers the requests of a transfer from 1, and digest covers their extents and versions up to this one.
 	// Both are 0 below cluster version 3.
-	Sequence      uint64 `protobuf:"varint,10,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Digest        uint64 `protobuf:"fixed64,11,opt,name=digest,proto3" json:"digest,omitempty"`
+	Sequence uint64 `protobuf:"varint,10,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Digest   uint64 `protobuf:"fixed64,11,opt,name=digest,proto3" json:"digest,omitempty"`
+	// peer_addresses are the source's other replicas, which may have the same files. They are not logged.
+	PeerAddresses []string `protobuf:"bytes,40,rep,name=peer_addresses,json=peerAddresses,proto3" json:"peer_addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +155,13 @@ func (x *ImportRequest) GetDigest() uint64 {
 	return 0
 }
 
+func (x *ImportRequest) GetPeerAddresses() []string {
+	if x != nil {
+		return x.PeerAddresses
+	}
+	return nil
+}
+
 // CollectGarbageRequest raises a group's GC watermark. Each replica merges up to it in its own time.
 type CollectGarbageRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -218,8 +227,13 @@ type GroupState struct {
 	FinishedMoveIds []uint64 `protobuf:"varint,5,rep,packed,name=finished_move_ids,json=finishedMoveIds,proto3" json:"finished_move_ids,omitempty"`
 	// unpublished_index_ids belong to gc_watermark.
 	UnpublishedIndexIds []uint32 `protobuf:"varint,10,rep,packed,name=unpublished_index_ids,json=unpublishedIndexIds,proto3" json:"unpublished_index_ids,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// capture was set by the log entry at capture_index. From cluster version 4 on.
+	Capture      *CaptureSettings `protobuf:"bytes,60,opt,name=capture,proto3" json:"capture,omitempty"`
+	CaptureIndex uint64           `protobuf:"varint,61,opt,name=capture_index,json=captureIndex,proto3" json:"capture_index,omitempty"`
+	// recovery_timestamp is that of the last RecoverRequest. From cluster version 4 on.
+	RecoveryTimestamp uint64 `protobuf:"varint,80,opt,name=recovery_timestamp,json=recoveryTimestamp,proto3" json:"recovery_timestamp,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GroupState) Reset() {
@@ -292,6 +306,27 @@ func (x *GroupState) GetUnpublishedIndexIds() []uint32 {
 		return x.UnpublishedIndexIds
 	}
 	return nil
+}
+
+func (x *GroupState) GetCapture() *CaptureSettings {
+	if x != nil {
+		return x.Capture
+	}
+	return nil
+}
+
+func (x *GroupState) GetCaptureIndex() uint64 {
+	if x != nil {
+		return x.CaptureIndex
+	}
+	return 0
+}
+
+func (x *GroupState) GetRecoveryTimestamp() uint64 {
+	if x != nil {
+		return x.RecoveryTimestamp
+	}
+	return 0
 }
 
 // MoveState is an unfinished move from or to a group.
@@ -489,11 +524,206 @@ func (x *SpilledTransaction) GetHasLocks() bool {
 	return false
 }
 
+// LogLocksRequest stores locks of the leader's lock table for its successors. From cluster version 4 on.
+type LogLocksRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Owners []*LoggedLocks         `protobuf:"bytes,1,rep,name=owners,proto3" json:"owners,omitempty"`
+	// term is that of the table. An entry of a later term is refused, since that term's table has started without the locks.
+	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogLocksRequest) Reset() {
+	*x = LogLocksRequest{}
+	mi := &file_internal_api_storepb_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogLocksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogLocksRequest) ProtoMessage() {}
+
+func (x *LogLocksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_storepb_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogLocksRequest.ProtoReflect.Descriptor instead.
+func (*LogLocksRequest) Descriptor() ([]byte, []int) {
+	return file_internal_api_storepb_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LogLocksRequest) GetOwners() []*LoggedLocks {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
+func (x *LogLocksRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+// LoggedLocks has all locks of one transaction in a lock table. It replaces the previous record, and lasts until the resolution.
+type LoggedLocks struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Transaction *Transaction           `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// grants are those that the locks satisfy.
+	Grants []*GrantRange `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
+	// Requests up to undone_sequence are refused.
+	UndoneSequence uint32 `protobuf:"varint,3,opt,name=undone_sequence,json=undoneSequence,proto3" json:"undone_sequence,omitempty"`
+	// locks is built with AppendWrite, without values. sequences is parallel to it.
+	Locks         []byte   `protobuf:"bytes,4,opt,name=locks,proto3" json:"locks,omitempty"`
+	Sequences     []uint32 `protobuf:"varint,5,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoggedLocks) Reset() {
+	*x = LoggedLocks{}
+	mi := &file_internal_api_storepb_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoggedLocks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoggedLocks) ProtoMessage() {}
+
+func (x *LoggedLocks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_storepb_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoggedLocks.ProtoReflect.Descriptor instead.
+func (*LoggedLocks) Descriptor() ([]byte, []int) {
+	return file_internal_api_storepb_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LoggedLocks) GetTransaction() *Transaction {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
+}
+
+func (x *LoggedLocks) GetGrants() []*GrantRange {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *LoggedLocks) GetUndoneSequence() uint32 {
+	if x != nil {
+		return x.UndoneSequence
+	}
+	return 0
+}
+
+func (x *LoggedLocks) GetLocks() []byte {
+	if x != nil {
+		return x.Locks
+	}
+	return nil
+}
+
+func (x *LoggedLocks) GetSequences() []uint32 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
+}
+
+// GrantRange is the grants of one term with numbers in [first, last].
+type GrantRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	First         uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantRange) Reset() {
+	*x = GrantRange{}
+	mi := &file_internal_api_storepb_state_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantRange) ProtoMessage() {}
+
+func (x *GrantRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_storepb_state_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantRange.ProtoReflect.Descriptor instead.
+func (*GrantRange) Descriptor() ([]byte, []int) {
+	return file_internal_api_storepb_state_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GrantRange) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *GrantRange) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *GrantRange) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 var File_internal_api_storepb_state_proto protoreflect.FileDescriptor
 
 const file_internal_api_storepb_state_proto_rawDesc = "" +
 	"\n" +
-	" internal/api/storepb/state.proto\x12\vordex.store\x1a\"internal/api/storepb/control.proto\x1a internal/api/storepb/files.proto\x1a internal/api/storepb/store.proto\"\x94\x03\n" +
+	" internal/api/storepb/state.proto\x12\vordex.store\x1a\"internal/api/storepb/changes.proto\x1a\"internal/api/storepb/control.proto\x1a internal/api/storepb/files.proto\x1a internal/api/storepb/store.proto\"\xbb\x03\n" +
 	"\rImportRequest\x12%\n" +
 	"\x04move\x18\x01 \x01(\v2\x11.ordex.store.MoveR\x04move\x12\x1a\n" +
 	"\bversions\x18\x02 \x01(\fR\bversions\x12!\n" +
@@ -506,10 +736,11 @@ const file_internal_api_storepb_state_proto_rawDesc = "" +
 	"\x0esource_address\x18\t \x01(\tR\rsourceAddress\x12\x1a\n" +
 	"\bsequence\x18\n" +
 	" \x01(\x04R\bsequence\x12\x16\n" +
-	"\x06digest\x18\v \x01(\x06R\x06digest\"n\n" +
+	"\x06digest\x18\v \x01(\x06R\x06digest\x12%\n" +
+	"\x0epeer_addresses\x18( \x03(\tR\rpeerAddresses\"n\n" +
 	"\x15CollectGarbageRequest\x12!\n" +
 	"\fgc_watermark\x18\x01 \x01(\x04R\vgcWatermark\x122\n" +
-	"\x15unpublished_index_ids\x18\x02 \x03(\rR\x13unpublishedIndexIds\"\x96\x02\n" +
+	"\x15unpublished_index_ids\x18\x02 \x03(\rR\x13unpublishedIndexIds\"\xa2\x03\n" +
 	"\n" +
 	"GroupState\x12*\n" +
 	"\x11min_route_version\x18\x01 \x01(\x04R\x0fminRouteVersion\x12!\n" +
@@ -518,7 +749,10 @@ const file_internal_api_storepb_state_proto_rawDesc = "" +
 	"\x12min_active_move_id\x18\x04 \x01(\x04R\x0fminActiveMoveId\x12*\n" +
 	"\x11finished_move_ids\x18\x05 \x03(\x04R\x0ffinishedMoveIds\x122\n" +
 	"\x15unpublished_index_ids\x18\n" +
-	" \x03(\rR\x13unpublishedIndexIds\"\xe5\x01\n" +
+	" \x03(\rR\x13unpublishedIndexIds\x126\n" +
+	"\acapture\x18< \x01(\v2\x1c.ordex.store.CaptureSettingsR\acapture\x12#\n" +
+	"\rcapture_index\x18= \x01(\x04R\fcaptureIndex\x12-\n" +
+	"\x12recovery_timestamp\x18P \x01(\x04R\x11recoveryTimestamp\"\xe5\x01\n" +
 	"\tMoveState\x12%\n" +
 	"\x04move\x18\x01 \x01(\v2\x11.ordex.store.MoveR\x04move\x12\x1b\n" +
 	"\tis_frozen\x18\x02 \x01(\bR\bisFrozen\x12!\n" +
@@ -537,7 +771,21 @@ const file_internal_api_storepb_state_proto_rawDesc = "" +
 	"resolveKey\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\a \x01(\x04R\tlastIndex\x12\x1b\n" +
-	"\thas_locks\x18\b \x01(\bR\bhasLocksJ\x04\b\x04\x10\x05B.Z,ordex.invalid/ordex.git/internal/api/storepbb\x06proto3"
+	"\thas_locks\x18\b \x01(\bR\bhasLocksJ\x04\b\x04\x10\x05\"W\n" +
+	"\x0fLogLocksRequest\x120\n" +
+	"\x06owners\x18\x01 \x03(\v2\x18.ordex.store.LoggedLocksR\x06owners\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xd7\x01\n" +
+	"\vLoggedLocks\x12:\n" +
+	"\vtransaction\x18\x01 \x01(\v2\x18.ordex.store.TransactionR\vtransaction\x12/\n" +
+	"\x06grants\x18\x02 \x03(\v2\x17.ordex.store.GrantRangeR\x06grants\x12'\n" +
+	"\x0fundone_sequence\x18\x03 \x01(\rR\x0eundoneSequence\x12\x14\n" +
+	"\x05locks\x18\x04 \x01(\fR\x05locks\x12\x1c\n" +
+	"\tsequences\x18\x05 \x03(\rR\tsequences\"J\n" +
+	"\n" +
+	"GrantRange\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x04R\x04lastB.Z,ordex.invalid/ordex.git/internal/api/storepbb\x06proto3"
 
 var (
 	file_internal_api_storepb_state_proto_rawDescOnce sync.Once
@@ -551,28 +799,36 @@ func file_internal_api_storepb_state_proto_rawDescGZIP() []byte {
 	return file_internal_api_storepb_state_proto_rawDescData
 }
 
-var file_internal_api_storepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_api_storepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_api_storepb_state_proto_goTypes = []any{
 	(*ImportRequest)(nil),         // 0: ordex.store.ImportRequest
 	(*CollectGarbageRequest)(nil), // 1: ordex.store.CollectGarbageRequest
 	(*GroupState)(nil),            // 2: ordex.store.GroupState
 	(*MoveState)(nil),             // 3: ordex.store.MoveState
 	(*SpilledTransaction)(nil),    // 4: ordex.store.SpilledTransaction
-	(*Move)(nil),                  // 5: ordex.store.Move
-	(*Extent)(nil),                // 6: ordex.store.Extent
-	(*Transaction)(nil),           // 7: ordex.store.Transaction
+	(*LogLocksRequest)(nil),       // 5: ordex.store.LogLocksRequest
+	(*LoggedLocks)(nil),           // 6: ordex.store.LoggedLocks
+	(*GrantRange)(nil),            // 7: ordex.store.GrantRange
+	(*Move)(nil),                  // 8: ordex.store.Move
+	(*Extent)(nil),                // 9: ordex.store.Extent
+	(*CaptureSettings)(nil),       // 10: ordex.store.CaptureSettings
+	(*Transaction)(nil),           // 11: ordex.store.Transaction
 }
 var file_internal_api_storepb_state_proto_depIdxs = []int32{
-	5, // 0: ordex.store.ImportRequest.move:type_name -> ordex.store.Move
-	6, // 1: ordex.store.ImportRequest.extents:type_name -> ordex.store.Extent
-	3, // 2: ordex.store.GroupState.moves:type_name -> ordex.store.MoveState
-	5, // 3: ordex.store.MoveState.move:type_name -> ordex.store.Move
-	7, // 4: ordex.store.SpilledTransaction.transaction:type_name -> ordex.store.Transaction
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8,  // 0: ordex.store.ImportRequest.move:type_name -> ordex.store.Move
+	9,  // 1: ordex.store.ImportRequest.extents:type_name -> ordex.store.Extent
+	3,  // 2: ordex.store.GroupState.moves:type_name -> ordex.store.MoveState
+	10, // 3: ordex.store.GroupState.capture:type_name -> ordex.store.CaptureSettings
+	8,  // 4: ordex.store.MoveState.move:type_name -> ordex.store.Move
+	11, // 5: ordex.store.SpilledTransaction.transaction:type_name -> ordex.store.Transaction
+	6,  // 6: ordex.store.LogLocksRequest.owners:type_name -> ordex.store.LoggedLocks
+	11, // 7: ordex.store.LoggedLocks.transaction:type_name -> ordex.store.Transaction
+	7,  // 8: ordex.store.LoggedLocks.grants:type_name -> ordex.store.GrantRange
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_storepb_state_proto_init() }
@@ -580,6 +836,7 @@ func file_internal_api_storepb_state_proto_init() {
 	if File_internal_api_storepb_state_proto != nil {
 		return
 	}
+	file_internal_api_storepb_changes_proto_init()
 	file_internal_api_storepb_control_proto_init()
 	file_internal_api_storepb_files_proto_init()
 	file_internal_api_storepb_store_proto_init()
@@ -589,7 +846,7 @@ func file_internal_api_storepb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_storepb_state_proto_rawDesc), len(file_internal_api_storepb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

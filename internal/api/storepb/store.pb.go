@@ -48,6 +48,10 @@ const (
 	Code_CODE_STALE_MOVE Code = 9
 	// The prepare is a late copy of one that its transaction no longer waits for.
 	Code_CODE_FENCED Code = 15
+	// The group no longer has all locks of the request's grant. From cluster version 4 on.
+	Code_CODE_LOCKS_LOST Code = 16
+	// The store lacks the memory for the locks of a large AcquireRequest: prepare them instead.
+	Code_CODE_LOCK_TABLES_FULL Code = 17
 )
 
 // Enum value maps for Code.
@@ -64,6 +68,8 @@ var (
 		8:  "CODE_INVALID",
 		9:  "CODE_STALE_MOVE",
 		15: "CODE_FENCED",
+		16: "CODE_LOCKS_LOST",
+		17: "CODE_LOCK_TABLES_FULL",
 	}
 	Code_value = map[string]int32{
 		"CODE_OK":               0,
@@ -77,6 +83,8 @@ var (
 		"CODE_INVALID":          8,
 		"CODE_STALE_MOVE":       9,
 		"CODE_FENCED":           15,
+		"CODE_LOCKS_LOST":       16,
+		"CODE_LOCK_TABLES_FULL": 17,
 	}
 )
 
@@ -107,7 +115,7 @@ func (Code) EnumDescriptor() ([]byte, []int) {
 	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{0}
 }
 
-// LockMode is one of PostgreSQL's row-lock modes, weakest first.
+// LockMode is one of PostgreSQL's row-lock modes, weakest first, or ESCROW.
 type LockMode int32
 
 const (
@@ -116,6 +124,8 @@ const (
 	LockMode_LOCK_MODE_SHARE         LockMode = 2
 	LockMode_LOCK_MODE_NO_KEY_UPDATE LockMode = 3
 	LockMode_LOCK_MODE_UPDATE        LockMode = 4
+	// ESCROW is NO_KEY_UPDATE, but does not conflict with itself. From cluster version 4 on.
+	LockMode_LOCK_MODE_ESCROW LockMode = 5
 )
 
 // Enum value maps for LockMode.
@@ -126,6 +136,7 @@ var (
 		2: "LOCK_MODE_SHARE",
 		3: "LOCK_MODE_NO_KEY_UPDATE",
 		4: "LOCK_MODE_UPDATE",
+		5: "LOCK_MODE_ESCROW",
 	}
 	LockMode_value = map[string]int32{
 		"LOCK_MODE_NONE":          0,
@@ -133,6 +144,7 @@ var (
 		"LOCK_MODE_SHARE":         2,
 		"LOCK_MODE_NO_KEY_UPDATE": 3,
 		"LOCK_MODE_UPDATE":        4,
+		"LOCK_MODE_ESCROW":        5,
 	}
 )
 
@@ -303,8 +315,6 @@ type Outcome struct {
 	// unfinished lists the large transactions of a ResolveRequest that still have intents in the
 	// group, since one request does bounded work. Repeat the request for them.
 	Unfinished []uint64 `protobuf:"fixed64,8,rep,packed,name=unfinished,proto3" json:"unfinished,omitempty"`
-	// has_whole_view answers an import that was ignored. Only builds that lack cluster version 3 set it.
-	HasWholeView bool `protobuf:"varint,9,opt,name=has_whole_view,json=hasWholeView,proto3" json:"has_whole_view,omitempty"`
 	// With CODE_BLOCKED, holders hold key in modes that conflict with requested_mode.
 	Holders       []*LockHolder `protobuf:"bytes,12,rep,name=holders,proto3" json:"holders,omitempty"`
 	RequestedMode LockMode      `protobuf:"varint,13,opt,name=requested_mode,json=requestedMode,proto3,enum=ordex.store.LockMode" json:"requested_mode,omitempty"`
@@ -317,10 +327,26 @@ type Outcome struct {
 	// With CODE_NOT_LEADER, is_overloaded means that the store does lead, but has no capacity for the request yet.
 	IsOverloaded bool `protobuf:"varint,25,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
 	// These answer SkipLocked, in ascending order. blockers hold the skipped keys.
-	LockedRanks   []uint32 `protobuf:"varint,17,rep,packed,name=locked_ranks,json=lockedRanks,proto3" json:"locked_ranks,omitempty"`
-	SkippedRanks  []uint32 `protobuf:"varint,18,rep,packed,name=skipped_ranks,json=skippedRanks,proto3" json:"skipped_ranks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LockedRanks  []uint32 `protobuf:"varint,17,rep,packed,name=locked_ranks,json=lockedRanks,proto3" json:"locked_ranks,omitempty"`
+	SkippedRanks []uint32 `protobuf:"varint,18,rep,packed,name=skipped_ranks,json=skippedRanks,proto3" json:"skipped_ranks,omitempty"`
+	// grant answers an AcquireRequest, whatever the code, if the transaction has locks in the leader's lock table.
+	Grant *Grant `protobuf:"bytes,19,opt,name=grant,proto3" json:"grant,omitempty"`
+	// row answers a RowRead whose key is now locked. Its absence says nothing about the key or its lock.
+	Row *LockedRow `protobuf:"bytes,20,opt,name=row,proto3" json:"row,omitempty"`
+	// has_locked_references reports that the transaction holds all AcquireRequest.referenced_keys.
+	HasLockedReferences bool `protobuf:"varint,21,opt,name=has_locked_references,json=hasLockedReferences,proto3" json:"has_locked_references,omitempty"`
+	// has_waiters answers a prepare if a request is queued for a lock of its transaction.
+	HasWaiters bool `protobuf:"varint,22,opt,name=has_waiters,json=hasWaiters,proto3" json:"has_waiters,omitempty"`
+	// are_lock_tables_full asks the transaction to prepare its further locks.
+	AreLockTablesFull bool `protobuf:"varint,23,opt,name=are_lock_tables_full,json=areLockTablesFull,proto3" json:"are_lock_tables_full,omitempty"`
+	// waits has the time for which an AcquireRequest was held up, by key.
+	Waits []*KeyWait `protobuf:"bytes,28,rep,name=waits,proto3" json:"waits,omitempty"`
+	// conflicting_keys are those that a prepare with locks_only_conflicts has locked and not written.
+	ConflictingKeys [][]byte `protobuf:"bytes,40,rep,name=conflicting_keys,json=conflictingKeys,proto3" json:"conflicting_keys,omitempty"`
+	// is_row_unqualified answers an escrow update without a row, if the leader's row fails its condition or its bounds.
+	IsRowUnqualified bool `protobuf:"varint,43,opt,name=is_row_unqualified,json=isRowUnqualified,proto3" json:"is_row_unqualified,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -409,13 +435,6 @@ func (x *Outcome) GetUnfinished() []uint64 {
 	return nil
 }
 
-func (x *Outcome) GetHasWholeView() bool {
-	if x != nil {
-		return x.HasWholeView
-	}
-	return false
-}
-
 func (x *Outcome) GetHolders() []*LockHolder {
 	if x != nil {
 		return x.Holders
@@ -472,6 +491,545 @@ func (x *Outcome) GetSkippedRanks() []uint32 {
 	return nil
 }
 
+func (x *Outcome) GetGrant() *Grant {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
+func (x *Outcome) GetRow() *LockedRow {
+	if x != nil {
+		return x.Row
+	}
+	return nil
+}
+
+func (x *Outcome) GetHasLockedReferences() bool {
+	if x != nil {
+		return x.HasLockedReferences
+	}
+	return false
+}
+
+func (x *Outcome) GetHasWaiters() bool {
+	if x != nil {
+		return x.HasWaiters
+	}
+	return false
+}
+
+func (x *Outcome) GetAreLockTablesFull() bool {
+	if x != nil {
+		return x.AreLockTablesFull
+	}
+	return false
+}
+
+func (x *Outcome) GetWaits() []*KeyWait {
+	if x != nil {
+		return x.Waits
+	}
+	return nil
+}
+
+func (x *Outcome) GetConflictingKeys() [][]byte {
+	if x != nil {
+		return x.ConflictingKeys
+	}
+	return nil
+}
+
+func (x *Outcome) GetIsRowUnqualified() bool {
+	if x != nil {
+		return x.IsRowUnqualified
+	}
+	return false
+}
+
+type KeyWait struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Nanoseconds   int64                  `protobuf:"varint,2,opt,name=nanoseconds,proto3" json:"nanoseconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyWait) Reset() {
+	*x = KeyWait{}
+	mi := &file_internal_api_storepb_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyWait) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyWait) ProtoMessage() {}
+
+func (x *KeyWait) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_storepb_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyWait.ProtoReflect.Descriptor instead.
+func (*KeyWait) Descriptor() ([]byte, []int) {
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *KeyWait) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *KeyWait) GetNanoseconds() int64 {
+	if x != nil {
+		return x.Nanoseconds
+	}
+	return 0
+}
+
+// Grant stands for all locks that a transaction had in the lock table of one group when a leader issued it.
+type Grant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// number ascends within term, over all transactions of the group.
+	Number        uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Grant) Reset() {
+	*x = Grant{}
+	mi := &file_internal_api_storepb_store_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grant) ProtoMessage() {}
+
+func (x *Grant) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_storepb_store_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
+func (*Grant) Descriptor() ([]byte, []int) {
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Grant) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Grant) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+// AcquireRequest locks keys in the lock table of the group's leader, with the checks of a PrepareRequest and
+// without a log entry. It is idempotent. From cluster version 4 on.
+type AcquireRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	GroupId      uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	RouteVersion uint64                 `protobuf:"varint,2,opt,name=route_version,json=routeVersion,proto3" json:"route_version,omitempty"`
+	Transaction  *Transaction           `protobuf:"bytes,3,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// sequence comes from the same counter as those of the transaction's prepares.
+	Sequence uint32 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// writes is built with AppendWrite, with distinct keys and no values. The keys are locked in this order.
+	Writes          []byte `protobuf:"bytes,5,opt,name=writes,proto3" json:"writes,omitempty"`
+	ReadTimestamp   uint64 `protobuf:"varint,6,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	LocksOnConflict bool   `protobuf:"varint,7,opt,name=locks_on_conflict,json=locksOnConflict,proto3" json:"locks_on_conflict,omitempty"`
+	// grant is the last one that the transaction has accepted from the group, if any.
+	Grant           *Grant      `protobuf:"bytes,8,opt,name=grant,proto3" json:"grant,omitempty"`
+	SkipLocked      *SkipLocked `protobuf:"bytes,9,opt,name=skip_locked,json=skipLocked,proto3" json:"skip_locked,omitempty"`
+	ChecksDeletions bool        `protobuf:"varint,10,opt,name=checks_deletions,json=checksDeletions,proto3" json:"checks_deletions,omitempty"`
+	// wait_milliseconds is how long the request may be queued before it is answered with CODE_BLOCKED.
+	WaitMilliseconds uint32 `protobuf:"varint,11,opt,name=wait_milliseconds,json=waitMilliseconds,proto3" json:"wait_milliseconds,omitempty"`
+	// start_time orders the queue of a key. It is the gateway's wall clock in nanoseconds; only fairness depends on it.
+	StartTime int64 `protobuf:"varint,12,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	// row_read requires exactly one write, and replaces its version check.
+	RowRead *RowRead `protobuf:"bytes,13,opt,name=row_read,json=rowRead,proto3" json:"row_read,omitempty"`
+	// referenced_keys are locked in mode KEY SHARE after the writes, without waiting. Each must exist, with no
+	// version above read_timestamp.
+	ReferencedKeys [][]byte `protobuf:"bytes,14,rep,name=referenced_keys,json=referencedKeys,proto3" json:"referenced_keys,omitempty"`
+	// keeps_position promises to repeat the request after CODE_BLOCKED. It stays in its queue meanwhile.
+	KeepsPosition bool `protobuf:"varint,20,opt,name=keeps_position,json=keepsPosition,proto3" json:"keeps_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcquireRequest) Reset() {
+	*x = AcquireRequest{}
+	mi := &file_internal_api_storepb_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcquireRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcquireRequest) ProtoMessage() {}
+
+func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_storepb_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
+func (*AcquireRequest) Descriptor() ([]byte, []int) {
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AcquireRequest) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *AcquireRequest) GetRouteVersion() uint64 {
+	if x != nil {
+		return x.RouteVersion
+	}
+	return 0
+}
+
+func (x *AcquireRequest) GetTransaction() *Transaction {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
+}
+
+func (x *AcquireRequest) GetSequence() uint32 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *AcquireRequest) GetWrites() []byte {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *AcquireRequest) GetReadTimestamp() uint64 {
+	if x != nil {
+		return x.ReadTimestamp
+	}
+	return 0
+}
+
+func (x *AcquireRequest) GetLocksOnConflict() bool {
+	if x != nil {
+		return x.LocksOnConflict
+	}
+	return false
+}
+
+func (x *AcquireRequest) GetGrant() *Grant {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
+func (x *AcquireRequest) GetSkipLocked() *SkipLocked {
+	if x != nil {
+		return x.SkipLocked
+	}
+	return nil
+}
+
+func (x *AcquireRequest) GetChecksDeletions() bool {
+	if x != nil {
+		return x.ChecksDeletions
+	}
+	return false
+}
+
+func (x *AcquireRequest) GetWaitMilliseconds() uint32 {
+	if x != nil {
+		return x.WaitMilliseconds
+	}
+	return 0
+}
+
+func (x *AcquireRequest) GetStartTime() int64 {
+	if x != nil {
+		return x.StartTime
+	}
+	return 0
+}
+
+func (x *AcquireRequest) GetRowRead() *RowRead {
+	if x != nil {
+		return x.RowRead
+	}
+	return nil
+}
+
+func (x *AcquireRequest) GetReferencedKeys() [][]byte {
+	if x != nil {
+		return x.ReferencedKeys
+	}
+	return nil
+}
+
+func (x *AcquireRequest) GetKeepsPosition() bool {
+	if x != nil {
+		return x.KeepsPosition
+	}
+	return false
+}
+
+// RowRead asks for the newest committed version of a key, once that is locked. A key that is absent or that
+// program filters out when the request arrives is neither locked nor waited for.
+type RowRead struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// program is a pushdown program, or empty.
+	Program []byte `protobuf:"bytes,1,opt,name=program,proto3" json:"program,omitempty"`
+	// A value above max_bytes is not returned.
+	MaxBytes uint32 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// escrow_update belongs to a write of kind LockEscrow. It is reserved if the reply has a row, which lacks the
+	// updates of undecided transactions, the requester's too.
+	EscrowUpdate  []byte `protobuf:"bytes,3,opt,name=escrow_update,json=escrowUpdate,proto3" json:"escrow_update,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowRead) Reset() {
+	*x = RowRead{}
+	mi := &file_internal_api_storepb_store_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowRead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowRead) ProtoMessage() {}
+
+func (x *RowRead) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_storepb_store_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowRead.ProtoReflect.Descriptor instead.
+func (*RowRead) Descriptor() ([]byte, []int) {
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RowRead) GetProgram() []byte {
+	if x != nil {
+		return x.Program
+	}
+	return nil
+}
+
+func (x *RowRead) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *RowRead) GetEscrowUpdate() []byte {
+	if x != nil {
+		return x.EscrowUpdate
+	}
+	return nil
+}
+
+// LockedRow is the newest committed version of a key that no other transaction can write.
+type LockedRow struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Exists bool                   `protobuf:"varint,1,opt,name=exists,proto3" json:"exists,omitempty"`
+	// value is the stored value, to which no program was applied.
+	Value []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// timestamp may be 0 for a version at or below the GC watermark.
+	Timestamp uint64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// is_settled answers an escrow update if the row is in a file, and has no later version or unresolved update.
+	IsSettled bool `protobuf:"varint,4,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
+	// catalog_version is that of the Resolution of the version's commit, or 0.
+	CatalogVersion uint64 `protobuf:"varint,5,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *LockedRow) Reset() {
+	*x = LockedRow{}
+	mi := &file_internal_api_storepb_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockedRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockedRow) ProtoMessage() {}
+
+func (x *LockedRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_storepb_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockedRow.ProtoReflect.Descriptor instead.
+func (*LockedRow) Descriptor() ([]byte, []int) {
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LockedRow) GetExists() bool {
+	if x != nil {
+		return x.Exists
+	}
+	return false
+}
+
+func (x *LockedRow) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *LockedRow) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *LockedRow) GetIsSettled() bool {
+	if x != nil {
+		return x.IsSettled
+	}
+	return false
+}
+
+func (x *LockedRow) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
+}
+
+// EscrowUpdate is a reserved update of a key that the same prepare locks. From cluster version 4 on.
+type EscrowUpdate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// update is in the format of package escrow.
+	Update []byte `protobuf:"bytes,2,opt,name=update,proto3" json:"update,omitempty"`
+	// settled_value, unless empty, is that of a LockedRow with is_settled. It spares the replicas a device read.
+	SettledValue  []byte `protobuf:"bytes,3,opt,name=settled_value,json=settledValue,proto3" json:"settled_value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EscrowUpdate) Reset() {
+	*x = EscrowUpdate{}
+	mi := &file_internal_api_storepb_store_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EscrowUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EscrowUpdate) ProtoMessage() {}
+
+func (x *EscrowUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_storepb_store_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EscrowUpdate.ProtoReflect.Descriptor instead.
+func (*EscrowUpdate) Descriptor() ([]byte, []int) {
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *EscrowUpdate) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *EscrowUpdate) GetUpdate() []byte {
+	if x != nil {
+		return x.Update
+	}
+	return nil
+}
+
+func (x *EscrowUpdate) GetSettledValue() []byte {
+	if x != nil {
+		return x.SettledValue
+	}
+	return nil
+}
+
 // PrepareRequest logs writes as intents, all or none. It is idempotent.
 type PrepareRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -491,23 +1049,33 @@ type PrepareRequest struct {
 	// previous_index is set only in a spilled record: the log index of the transaction's previous one.
 	PreviousIndex uint64      `protobuf:"varint,8,opt,name=previous_index,json=previousIndex,proto3" json:"previous_index,omitempty"`
 	SkipLocked    *SkipLocked `protobuf:"bytes,9,opt,name=skip_locked,json=skipLocked,proto3" json:"skip_locked,omitempty"`
-	// checks_deletions, from cluster version 3 on, adds no intent. A key is blocked only by an intent to delete it, and
+	// checks_deletions adds no intent. A key is blocked only by an intent to delete it, and
 	// has a conflict only if it was deleted after read_timestamp.
 	ChecksDeletions bool `protobuf:"varint,12,opt,name=checks_deletions,json=checksDeletions,proto3" json:"checks_deletions,omitempty"`
-	// reports_locked_duplicates, from cluster version 3 on, refuses an insert of an existing key at once unless
+	// reports_locked_duplicates, which only logs from below cluster version 3 lack, refuses an insert of an existing key at once unless
 	// another transaction has written the key.
 	ReportsLockedDuplicates bool `protobuf:"varint,13,opt,name=reports_locked_duplicates,json=reportsLockedDuplicates,proto3" json:"reports_locked_duplicates,omitempty"`
 	// insert_check is added by the leader. It spares the replicas device reads, and never changes the outcome.
 	InsertCheck *InsertCheck `protobuf:"bytes,15,opt,name=insert_check,json=insertCheck,proto3" json:"insert_check,omitempty"`
 	// must_spill is added by the leader if a replica lacks the memory for the intents.
-	MustSpill     bool `protobuf:"varint,14,opt,name=must_spill,json=mustSpill,proto3" json:"must_spill,omitempty"`
+	MustSpill bool `protobuf:"varint,14,opt,name=must_spill,json=mustSpill,proto3" json:"must_spill,omitempty"`
+	// grant is the last one that the transaction has accepted from the group, if any. From cluster version 4 on.
+	Grant *Grant `protobuf:"bytes,16,opt,name=grant,proto3" json:"grant,omitempty"`
+	// checked_term is added by the leader, from cluster version 4 on. It is the term whose lock table admitted the
+	// request, and an entry of another term is refused.
+	CheckedTerm uint64 `protobuf:"varint,17,opt,name=checked_term,json=checkedTerm,proto3" json:"checked_term,omitempty"`
+	// locks_only_conflicts changes locks_on_conflict: only the writes with a conflict become locks, and the request is accepted.
+	// From cluster version 4 on.
+	LocksOnlyConflicts bool `protobuf:"varint,40,opt,name=locks_only_conflicts,json=locksOnlyConflicts,proto3" json:"locks_only_conflicts,omitempty"`
+	// escrow_updates are in strictly ascending key order.
+	EscrowUpdates []*EscrowUpdate `protobuf:"bytes,30,rep,name=escrow_updates,json=escrowUpdates,proto3" json:"escrow_updates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PrepareRequest) Reset() {
 	*x = PrepareRequest{}
-	mi := &file_internal_api_storepb_store_proto_msgTypes[3]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +1087,7 @@ func (x *PrepareRequest) String() string {
 func (*PrepareRequest) ProtoMessage() {}
 
 func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_store_proto_msgTypes[3]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +1100,7 @@ func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{3}
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PrepareRequest) GetGroupId() uint32 {
@@ -626,6 +1194,34 @@ func (x *PrepareRequest) GetMustSpill() bool {
 	return false
 }
 
+func (x *PrepareRequest) GetGrant() *Grant {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
+func (x *PrepareRequest) GetCheckedTerm() uint64 {
+	if x != nil {
+		return x.CheckedTerm
+	}
+	return 0
+}
+
+func (x *PrepareRequest) GetLocksOnlyConflicts() bool {
+	if x != nil {
+		return x.LocksOnlyConflicts
+	}
+	return false
+}
+
+func (x *PrepareRequest) GetEscrowUpdates() []*EscrowUpdate {
+	if x != nil {
+		return x.EscrowUpdates
+	}
+	return nil
+}
+
 // InsertCheck tells which keys of a prepare's inserts existed in a state at or after a log position.
 type InsertCheck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -639,7 +1235,7 @@ type InsertCheck struct {
 
 func (x *InsertCheck) Reset() {
 	*x = InsertCheck{}
-	mi := &file_internal_api_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +1247,7 @@ func (x *InsertCheck) String() string {
 func (*InsertCheck) ProtoMessage() {}
 
 func (x *InsertCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +1260,7 @@ func (x *InsertCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InsertCheck.ProtoReflect.Descriptor instead.
 func (*InsertCheck) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{4}
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *InsertCheck) GetTerm() uint64 {
@@ -703,7 +1299,7 @@ type SkipLocked struct {
 
 func (x *SkipLocked) Reset() {
 	*x = SkipLocked{}
-	mi := &file_internal_api_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +1311,7 @@ func (x *SkipLocked) String() string {
 func (*SkipLocked) ProtoMessage() {}
 
 func (x *SkipLocked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +1324,7 @@ func (x *SkipLocked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkipLocked.ProtoReflect.Descriptor instead.
 func (*SkipLocked) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SkipLocked) GetRanks() []uint32 {
@@ -764,15 +1360,20 @@ type UndoRequest struct {
 	KeepsLocks bool `protobuf:"varint,5,opt,name=keeps_locks,json=keepsLocks,proto3" json:"keeps_locks,omitempty"`
 	// sets_fence makes the group refuse the prepares up to through_sequence, also after it has resolved
 	// the transaction. It is needed if one of them was sent and not answered.
-	SetsFence     bool   `protobuf:"varint,6,opt,name=sets_fence,json=setsFence,proto3" json:"sets_fence,omitempty"`
-	ResumeIndex   uint64 `protobuf:"varint,7,opt,name=resume_index,json=resumeIndex,proto3" json:"resume_index,omitempty"`
+	SetsFence   bool   `protobuf:"varint,6,opt,name=sets_fence,json=setsFence,proto3" json:"sets_fence,omitempty"`
+	ResumeIndex uint64 `protobuf:"varint,7,opt,name=resume_index,json=resumeIndex,proto3" json:"resume_index,omitempty"`
+	// has_no_intents reports that no prepare of these sequences was sent to the group, so that only the leader's
+	// lock table has anything to undo. From cluster version 4 on.
+	HasNoIntents bool `protobuf:"varint,8,opt,name=has_no_intents,json=hasNoIntents,proto3" json:"has_no_intents,omitempty"`
+	// max_key_count, unless 0, replaces the bound on the spilled intents of one command. From cluster version 4 on.
+	MaxKeyCount   uint32 `protobuf:"varint,40,opt,name=max_key_count,json=maxKeyCount,proto3" json:"max_key_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UndoRequest) Reset() {
 	*x = UndoRequest{}
-	mi := &file_internal_api_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +1385,7 @@ func (x *UndoRequest) String() string {
 func (*UndoRequest) ProtoMessage() {}
 
 func (x *UndoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +1398,7 @@ func (x *UndoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRequest.ProtoReflect.Descriptor instead.
 func (*UndoRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UndoRequest) GetGroupId() uint32 {
@@ -849,19 +1450,35 @@ func (x *UndoRequest) GetResumeIndex() uint64 {
 	return 0
 }
 
+func (x *UndoRequest) GetHasNoIntents() bool {
+	if x != nil {
+		return x.HasNoIntents
+	}
+	return false
+}
+
+func (x *UndoRequest) GetMaxKeyCount() uint32 {
+	if x != nil {
+		return x.MaxKeyCount
+	}
+	return 0
+}
+
 // Resolution is meta's decision on one transaction.
 type Resolution struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransactionId uint64                 `protobuf:"fixed64,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	// commit_timestamp is 0 for an aborted transaction.
 	CommitTimestamp uint64 `protobuf:"varint,2,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// catalog_version, unless 0, is that of the plans of all writes of a commit. From cluster version 4 on.
+	CatalogVersion uint64 `protobuf:"varint,5,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_api_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +1490,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +1503,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Resolution) GetTransactionId() uint64 {
@@ -903,6 +1520,13 @@ func (x *Resolution) GetCommitTimestamp() uint64 {
 	return 0
 }
 
+func (x *Resolution) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
+}
+
 // ResolveRequest turns intents into versions, or removes them. It is idempotent and needs no keys.
 // Unless the group has large prepares, the leader replies before it logs the request, and may lose it.
 type ResolveRequest struct {
@@ -910,14 +1534,23 @@ type ResolveRequest struct {
 	GroupId     uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	Resolutions []*Resolution          `protobuf:"bytes,2,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
 	// in_steps also bounds the work on intents in memory. It is false only in the logs of the first release.
-	InSteps       bool `protobuf:"varint,3,opt,name=in_steps,json=inSteps,proto3" json:"in_steps,omitempty"`
+	InSteps bool `protobuf:"varint,3,opt,name=in_steps,json=inSteps,proto3" json:"in_steps,omitempty"`
+	// max_key_count, unless 0, replaces the size of a step. From cluster version 4 on.
+	MaxKeyCount uint32 `protobuf:"varint,40,opt,name=max_key_count,json=maxKeyCount,proto3" json:"max_key_count,omitempty"`
+	// awaited_key, unless empty, limits the request to the spilled intents of that key, and to transactions whose
+	// resolution in key order has begun. From cluster version 4 on.
+	AwaitedKey []byte `protobuf:"bytes,41,opt,name=awaited_key,json=awaitedKey,proto3" json:"awaited_key,omitempty"`
+	// folds are commits whose escrow updates become versions, in this order. The leader adds them, and they count only in an entry of
+	// fold_term. The resolution of a commit with unfolded updates is ignored. From cluster version 4 on.
+	Folds         []*Resolution `protobuf:"bytes,10,rep,name=folds,proto3" json:"folds,omitempty"`
+	FoldTerm      uint64        `protobuf:"varint,11,opt,name=fold_term,json=foldTerm,proto3" json:"fold_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_internal_api_storepb_store_proto_msgTypes[8]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1562,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_store_proto_msgTypes[8]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1575,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{8}
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ResolveRequest) GetGroupId() uint32 {
@@ -966,6 +1599,34 @@ func (x *ResolveRequest) GetInSteps() bool {
 	return false
 }
 
+func (x *ResolveRequest) GetMaxKeyCount() uint32 {
+	if x != nil {
+		return x.MaxKeyCount
+	}
+	return 0
+}
+
+func (x *ResolveRequest) GetAwaitedKey() []byte {
+	if x != nil {
+		return x.AwaitedKey
+	}
+	return nil
+}
+
+func (x *ResolveRequest) GetFolds() []*Resolution {
+	if x != nil {
+		return x.Folds
+	}
+	return nil
+}
+
+func (x *ResolveRequest) GetFoldTerm() uint64 {
+	if x != nil {
+		return x.FoldTerm
+	}
+	return 0
+}
+
 // BackfillRequest writes versions at a fixed timestamp, beneath any newer version or intent.
 // It is idempotent. An insert is refused if its key has another value at exactly that timestamp.
 type BackfillRequest struct {
@@ -981,7 +1642,7 @@ type BackfillRequest struct {
 
 func (x *BackfillRequest) Reset() {
 	*x = BackfillRequest{}
-	mi := &file_internal_api_storepb_store_proto_msgTypes[9]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1654,7 @@ func (x *BackfillRequest) String() string {
 func (*BackfillRequest) ProtoMessage() {}
 
 func (x *BackfillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_store_proto_msgTypes[9]
+	mi := &file_internal_api_storepb_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1667,7 @@ func (x *BackfillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillRequest.ProtoReflect.Descriptor instead.
 func (*BackfillRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{9}
+	return file_internal_api_storepb_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BackfillRequest) GetGroupId() uint32 {
@@ -1051,7 +1712,7 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"LockHolder\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.ordex.store.TransactionR\vtransaction\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12)\n" +
-	"\x04mode\x18\x03 \x01(\x0e2\x15.ordex.store.LockModeR\x04mode\"\xef\x04\n" +
+	"\x04mode\x18\x03 \x01(\x0e2\x15.ordex.store.LockModeR\x04mode\"\xae\a\n" +
 	"\aOutcome\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.ordex.store.CodeR\x04code\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1062,8 +1723,7 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"\amessage\x18\a \x01(\tR\amessage\x12\x1e\n" +
 	"\n" +
 	"unfinished\x18\b \x03(\x06R\n" +
-	"unfinished\x12$\n" +
-	"\x0ehas_whole_view\x18\t \x01(\bR\fhasWholeView\x121\n" +
+	"unfinished\x121\n" +
 	"\aholders\x18\f \x03(\v2\x17.ordex.store.LockHolderR\aholders\x12<\n" +
 	"\x0erequested_mode\x18\r \x01(\x0e2\x15.ordex.store.LockModeR\rrequestedMode\x12!\n" +
 	"\fis_duplicate\x18\x0e \x01(\bR\visDuplicate\x12!\n" +
@@ -1072,7 +1732,57 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"isUnlogged\x12#\n" +
 	"\ris_overloaded\x18\x19 \x01(\bR\fisOverloaded\x12!\n" +
 	"\flocked_ranks\x18\x11 \x03(\rR\vlockedRanks\x12#\n" +
-	"\rskipped_ranks\x18\x12 \x03(\rR\fskippedRanks\"\xb7\x04\n" +
+	"\rskipped_ranks\x18\x12 \x03(\rR\fskippedRanks\x12(\n" +
+	"\x05grant\x18\x13 \x01(\v2\x12.ordex.store.GrantR\x05grant\x12(\n" +
+	"\x03row\x18\x14 \x01(\v2\x16.ordex.store.LockedRowR\x03row\x122\n" +
+	"\x15has_locked_references\x18\x15 \x01(\bR\x13hasLockedReferences\x12\x1f\n" +
+	"\vhas_waiters\x18\x16 \x01(\bR\n" +
+	"hasWaiters\x12/\n" +
+	"\x14are_lock_tables_full\x18\x17 \x01(\bR\x11areLockTablesFull\x12*\n" +
+	"\x05waits\x18\x1c \x03(\v2\x14.ordex.store.KeyWaitR\x05waits\x12)\n" +
+	"\x10conflicting_keys\x18( \x03(\fR\x0fconflictingKeys\x12,\n" +
+	"\x12is_row_unqualified\x18+ \x01(\bR\x10isRowUnqualifiedJ\x04\b\t\x10\n" +
+	"\"=\n" +
+	"\aKeyWait\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
+	"\vnanoseconds\x18\x02 \x01(\x03R\vnanoseconds\"3\n" +
+	"\x05Grant\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xef\x04\n" +
+	"\x0eAcquireRequest\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12#\n" +
+	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12:\n" +
+	"\vtransaction\x18\x03 \x01(\v2\x18.ordex.store.TransactionR\vtransaction\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\rR\bsequence\x12\x16\n" +
+	"\x06writes\x18\x05 \x01(\fR\x06writes\x12%\n" +
+	"\x0eread_timestamp\x18\x06 \x01(\x04R\rreadTimestamp\x12*\n" +
+	"\x11locks_on_conflict\x18\a \x01(\bR\x0flocksOnConflict\x12(\n" +
+	"\x05grant\x18\b \x01(\v2\x12.ordex.store.GrantR\x05grant\x128\n" +
+	"\vskip_locked\x18\t \x01(\v2\x17.ordex.store.SkipLockedR\n" +
+	"skipLocked\x12)\n" +
+	"\x10checks_deletions\x18\n" +
+	" \x01(\bR\x0fchecksDeletions\x12+\n" +
+	"\x11wait_milliseconds\x18\v \x01(\rR\x10waitMilliseconds\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\f \x01(\x03R\tstartTime\x12/\n" +
+	"\brow_read\x18\r \x01(\v2\x14.ordex.store.RowReadR\arowRead\x12'\n" +
+	"\x0freferenced_keys\x18\x0e \x03(\fR\x0ereferencedKeys\x12%\n" +
+	"\x0ekeeps_position\x18\x14 \x01(\bR\rkeepsPosition\"e\n" +
+	"\aRowRead\x12\x18\n" +
+	"\aprogram\x18\x01 \x01(\fR\aprogram\x12\x1b\n" +
+	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\x12#\n" +
+	"\rescrow_update\x18\x03 \x01(\fR\fescrowUpdate\"\x9f\x01\n" +
+	"\tLockedRow\x12\x16\n" +
+	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12\x1d\n" +
+	"\n" +
+	"is_settled\x18\x04 \x01(\bR\tisSettled\x12'\n" +
+	"\x0fcatalog_version\x18\x05 \x01(\x04R\x0ecatalogVersion\"]\n" +
+	"\fEscrowUpdate\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
+	"\x06update\x18\x02 \x01(\fR\x06update\x12#\n" +
+	"\rsettled_value\x18\x03 \x01(\fR\fsettledValue\"\xf8\x05\n" +
 	"\x0ePrepareRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12:\n" +
@@ -1088,7 +1798,11 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"\x19reports_locked_duplicates\x18\r \x01(\bR\x17reportsLockedDuplicates\x12;\n" +
 	"\finsert_check\x18\x0f \x01(\v2\x18.ordex.store.InsertCheckR\vinsertCheck\x12\x1d\n" +
 	"\n" +
-	"must_spill\x18\x0e \x01(\bR\tmustSpill\"\\\n" +
+	"must_spill\x18\x0e \x01(\bR\tmustSpill\x12(\n" +
+	"\x05grant\x18\x10 \x01(\v2\x12.ordex.store.GrantR\x05grant\x12!\n" +
+	"\fchecked_term\x18\x11 \x01(\x04R\vcheckedTerm\x120\n" +
+	"\x14locks_only_conflicts\x18( \x01(\bR\x12locksOnlyConflicts\x12@\n" +
+	"\x0eescrow_updates\x18\x1e \x03(\v2\x19.ordex.store.EscrowUpdateR\rescrowUpdates\"\\\n" +
 	"\vInsertCheck\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12#\n" +
@@ -1098,7 +1812,7 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"\x05ranks\x18\x01 \x03(\rR\x05ranks\x12\x1b\n" +
 	"\tmax_count\x18\x02 \x01(\rR\bmaxCount\x12\x1d\n" +
 	"\n" +
-	"rank_limit\x18\x03 \x01(\rR\trankLimit\"\x99\x02\n" +
+	"rank_limit\x18\x03 \x01(\rR\trankLimit\"\xe3\x02\n" +
 	"\vUndoRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12:\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x18.ordex.store.TransactionR\vtransaction\x12%\n" +
@@ -1108,20 +1822,29 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"keepsLocks\x12\x1d\n" +
 	"\n" +
 	"sets_fence\x18\x06 \x01(\bR\tsetsFence\x12!\n" +
-	"\fresume_index\x18\a \x01(\x04R\vresumeIndex\"^\n" +
+	"\fresume_index\x18\a \x01(\x04R\vresumeIndex\x12$\n" +
+	"\x0ehas_no_intents\x18\b \x01(\bR\fhasNoIntents\x12\"\n" +
+	"\rmax_key_count\x18( \x01(\rR\vmaxKeyCount\"\x87\x01\n" +
 	"\n" +
 	"Resolution\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\x12)\n" +
-	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\"\x81\x01\n" +
+	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\x12'\n" +
+	"\x0fcatalog_version\x18\x05 \x01(\x04R\x0ecatalogVersion\"\x92\x02\n" +
 	"\x0eResolveRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x129\n" +
 	"\vresolutions\x18\x02 \x03(\v2\x17.ordex.store.ResolutionR\vresolutions\x12\x19\n" +
-	"\bin_steps\x18\x03 \x01(\bR\ainSteps\"\x87\x01\n" +
+	"\bin_steps\x18\x03 \x01(\bR\ainSteps\x12\"\n" +
+	"\rmax_key_count\x18( \x01(\rR\vmaxKeyCount\x12\x1f\n" +
+	"\vawaited_key\x18) \x01(\fR\n" +
+	"awaitedKey\x12-\n" +
+	"\x05folds\x18\n" +
+	" \x03(\v2\x17.ordex.store.ResolutionR\x05folds\x12\x1b\n" +
+	"\tfold_term\x18\v \x01(\x04R\bfoldTerm\"\x87\x01\n" +
 	"\x0fBackfillRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12\x16\n" +
-	"\x06writes\x18\x04 \x01(\fR\x06writes*\xdf\x01\n" +
+	"\x06writes\x18\x04 \x01(\fR\x06writes*\x8f\x02\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x13\n" +
 	"\x0fCODE_NOT_LEADER\x10\x01\x12\x14\n" +
@@ -1133,13 +1856,16 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"\x15CODE_SNAPSHOT_TOO_OLD\x10\a\x12\x10\n" +
 	"\fCODE_INVALID\x10\b\x12\x13\n" +
 	"\x0fCODE_STALE_MOVE\x10\t\x12\x0f\n" +
-	"\vCODE_FENCED\x10\x0f*\x7f\n" +
+	"\vCODE_FENCED\x10\x0f\x12\x13\n" +
+	"\x0fCODE_LOCKS_LOST\x10\x10\x12\x19\n" +
+	"\x15CODE_LOCK_TABLES_FULL\x10\x11*\x95\x01\n" +
 	"\bLockMode\x12\x12\n" +
 	"\x0eLOCK_MODE_NONE\x10\x00\x12\x17\n" +
 	"\x13LOCK_MODE_KEY_SHARE\x10\x01\x12\x13\n" +
 	"\x0fLOCK_MODE_SHARE\x10\x02\x12\x1b\n" +
 	"\x17LOCK_MODE_NO_KEY_UPDATE\x10\x03\x12\x14\n" +
-	"\x10LOCK_MODE_UPDATE\x10\x04B.Z,ordex.invalid/ordex.git/internal/api/storepbb\x06proto3"
+	"\x10LOCK_MODE_UPDATE\x10\x04\x12\x14\n" +
+	"\x10LOCK_MODE_ESCROW\x10\x05B.Z,ordex.invalid/ordex.git/internal/api/storepbb\x06proto3"
 
 var (
 	file_internal_api_storepb_store_proto_rawDescOnce sync.Once
@@ -1154,20 +1880,26 @@ func file_internal_api_storepb_store_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_api_storepb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_api_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_api_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_api_storepb_store_proto_goTypes = []any{
 	(Code)(0),               // 0: ordex.store.Code
 	(LockMode)(0),           // 1: ordex.store.LockMode
 	(*Transaction)(nil),     // 2: ordex.store.Transaction
 	(*LockHolder)(nil),      // 3: ordex.store.LockHolder
 	(*Outcome)(nil),         // 4: ordex.store.Outcome
-	(*PrepareRequest)(nil),  // 5: ordex.store.PrepareRequest
-	(*InsertCheck)(nil),     // 6: ordex.store.InsertCheck
-	(*SkipLocked)(nil),      // 7: ordex.store.SkipLocked
-	(*UndoRequest)(nil),     // 8: ordex.store.UndoRequest
-	(*Resolution)(nil),      // 9: ordex.store.Resolution
-	(*ResolveRequest)(nil),  // 10: ordex.store.ResolveRequest
-	(*BackfillRequest)(nil), // 11: ordex.store.BackfillRequest
+	(*KeyWait)(nil),         // 5: ordex.store.KeyWait
+	(*Grant)(nil),           // 6: ordex.store.Grant
+	(*AcquireRequest)(nil),  // 7: ordex.store.AcquireRequest
+	(*RowRead)(nil),         // 8: ordex.store.RowRead
+	(*LockedRow)(nil),       // 9: ordex.store.LockedRow
+	(*EscrowUpdate)(nil),    // 10: ordex.store.EscrowUpdate
+	(*PrepareRequest)(nil),  // 11: ordex.store.PrepareRequest
+	(*InsertCheck)(nil),     // 12: ordex.store.InsertCheck
+	(*SkipLocked)(nil),      // 13: ordex.store.SkipLocked
+	(*UndoRequest)(nil),     // 14: ordex.store.UndoRequest
+	(*Resolution)(nil),      // 15: ordex.store.Resolution
+	(*ResolveRequest)(nil),  // 16: ordex.store.ResolveRequest
+	(*BackfillRequest)(nil), // 17: ordex.store.BackfillRequest
 }
 var file_internal_api_storepb_store_proto_depIdxs = []int32{
 	2,  // 0: ordex.store.LockHolder.transaction:type_name -> ordex.store.Transaction
@@ -1176,16 +1908,26 @@ var file_internal_api_storepb_store_proto_depIdxs = []int32{
 	2,  // 3: ordex.store.Outcome.blockers:type_name -> ordex.store.Transaction
 	3,  // 4: ordex.store.Outcome.holders:type_name -> ordex.store.LockHolder
 	1,  // 5: ordex.store.Outcome.requested_mode:type_name -> ordex.store.LockMode
-	2,  // 6: ordex.store.PrepareRequest.transaction:type_name -> ordex.store.Transaction
-	7,  // 7: ordex.store.PrepareRequest.skip_locked:type_name -> ordex.store.SkipLocked
-	6,  // 8: ordex.store.PrepareRequest.insert_check:type_name -> ordex.store.InsertCheck
-	2,  // 9: ordex.store.UndoRequest.transaction:type_name -> ordex.store.Transaction
-	9,  // 10: ordex.store.ResolveRequest.resolutions:type_name -> ordex.store.Resolution
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 6: ordex.store.Outcome.grant:type_name -> ordex.store.Grant
+	9,  // 7: ordex.store.Outcome.row:type_name -> ordex.store.LockedRow
+	5,  // 8: ordex.store.Outcome.waits:type_name -> ordex.store.KeyWait
+	2,  // 9: ordex.store.AcquireRequest.transaction:type_name -> ordex.store.Transaction
+	6,  // 10: ordex.store.AcquireRequest.grant:type_name -> ordex.store.Grant
+	13, // 11: ordex.store.AcquireRequest.skip_locked:type_name -> ordex.store.SkipLocked
+	8,  // 12: ordex.store.AcquireRequest.row_read:type_name -> ordex.store.RowRead
+	2,  // 13: ordex.store.PrepareRequest.transaction:type_name -> ordex.store.Transaction
+	13, // 14: ordex.store.PrepareRequest.skip_locked:type_name -> ordex.store.SkipLocked
+	12, // 15: ordex.store.PrepareRequest.insert_check:type_name -> ordex.store.InsertCheck
+	6,  // 16: ordex.store.PrepareRequest.grant:type_name -> ordex.store.Grant
+	10, // 17: ordex.store.PrepareRequest.escrow_updates:type_name -> ordex.store.EscrowUpdate
+	2,  // 18: ordex.store.UndoRequest.transaction:type_name -> ordex.store.Transaction
+	15, // 19: ordex.store.ResolveRequest.resolutions:type_name -> ordex.store.Resolution
+	15, // 20: ordex.store.ResolveRequest.folds:type_name -> ordex.store.Resolution
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_storepb_store_proto_init() }
@@ -1199,7 +1941,7 @@ func file_internal_api_storepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_storepb_store_proto_rawDesc), len(file_internal_api_storepb_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,7 +23,9 @@ const (
 	maxCapacityAge = 10 * time.Second
 	// walkPauseFactor keeps frequent walks to 1% of a core.
 	walkPauseFactor = 100
-	minWalkPause    = wait.Alignment
+	// A pause is at most a second, or maxWalkPausePerFile for each file. The free space is read apart from the walks.
+	maxWalkPausePerFile = 500 * time.Microsecond
+	minWalkPause        = wait.Alignment
 )
 
 // Monitor measures the Usage of a directory.
@@ -88,8 +90,12 @@ func (m *Monitor) Run(ctx context.Context, yield func()) {
 		hasChanged := math.Abs(float64(m.getOwnUsage().CapacityBytes)-capacityBytes) > capacityBytes/100
 		if hasChanged || m.limitBytes != math.MaxUint64 || time.Since(walkedAt) > maxCapacityAge {
 			walkedAt = time.Now()
-			m.updateOwnBytes(yield)
-			pause = min(max(minWalkPause, walkPauseFactor*time.Since(walkedAt)), time.Second)
+			fileCount := 0
+			m.updateOwnBytes(func() {
+				fileCount++
+				yield()
+			})
+			pause = min(max(minWalkPause, walkPauseFactor*time.Since(walkedAt)), max(time.Second, time.Duration(fileCount)*maxWalkPausePerFile))
 			m.latest.Store(&reading{})
 			capacityBytes = float64(m.getOwnUsage().CapacityBytes)
 		}

@@ -3,6 +3,7 @@ package filesync
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -17,6 +18,32 @@ func SyncDirectory(fileSystem vfs.FS, path string) error {
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// ReplaceFile gives the file at path the contents data, atomically and durably. temporaryPath is in the same directory.
+func ReplaceFile(fileSystem vfs.FS, path, temporaryPath string, data []byte) error {
+	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := fileSystem.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return SyncDirectory(fileSystem, fileSystem.PathDir(path))
+}
+
+// ReadFile is os.ReadFile in fileSystem.
+func ReadFile(fileSystem vfs.FS, path string) ([]byte, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
 }
 
 // CreateDirectory durably creates path and its missing parents, for their owner only.

@@ -6,7 +6,9 @@ package keytable
 
 import (
 	"bytes"
+	"encoding/binary"
 	"hash/maphash"
+	"iter"
 	"math/bits"
 )
 
@@ -115,6 +117,24 @@ func (t *Table) grow() {
 			index = (index + 1) & (len(t.slots) - 1)
 		}
 		t.slots[index] = moved
+	}
+}
+
+// All yields the index of each key and its bytes, which are valid until the next, in no particular order.
+func (t *Table) All() iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		var inline [inlineBytes]byte
+		for _, entry := range t.slots {
+			var key []byte
+			if entry.length > inlineBytes {
+				key = t.longKeys[entry.word&offsetMask:][:entry.length]
+			} else {
+				key = binary.BigEndian.AppendUint64(inline[:0], entry.word)[inlineBytes-entry.length:]
+			}
+			if entry.number != 0 && !yield(int(entry.number)-1, key) {
+				return
+			}
+		}
 	}
 }
 

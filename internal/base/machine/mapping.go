@@ -16,14 +16,22 @@ func MapSparseMemory(size int) ([]byte, error) {
 	return unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
 }
 
-// MapMemory is MapSparseMemory for memory that is filled from its start, and so can use huge pages.
-func MapMemory(size int) ([]byte, error) {
+// MapSlowlyFilledMemory is MapSparseMemory for memory that is filled from its start, and so can use huge pages.
+func MapSlowlyFilledMemory(size int) ([]byte, error) {
 	memory, err := MapSparseMemory(size)
-	// The first touch of a huge page can take 10 ms on a virtual machine, which would stall an only core.
-	if err == nil && size >= minHugePageMappingBytes && runtime.NumCPU() > 1 {
+	if err == nil && size >= minHugePageMappingBytes {
 		RequestHugePages(memory)
 	}
 	return memory, err
+}
+
+// MapMemory is MapSlowlyFilledMemory for memory that may take many huge pages a second. The first touch of each can take
+// 10 ms on a virtual machine, so a process with one core gets none.
+func MapMemory(size int) ([]byte, error) {
+	if runtime.NumCPU() == 1 {
+		return MapSparseMemory(size)
+	}
+	return MapSlowlyFilledMemory(size)
 }
 
 // UnmapMemory releases a mapping.

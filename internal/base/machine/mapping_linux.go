@@ -13,3 +13,10 @@ func PopulateHugePage(page []byte) {
 	_ = unix.Madvise(page, unix.MADV_COLLAPSE)
 	_ = unix.Madvise(page, unix.MADV_POPULATE_WRITE)
 }
+
+// collapseHugePage replaces the resident pages from an aligned address on by a huge page with the same contents. It has no effect
+// on addresses that are not mapped.
+func collapseHugePage(address uintptr) {
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, HugePageBytes, unix.MADV_HUGEPAGE)
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, HugePageBytes, unix.MADV_COLLAPSE)
+}

@@ -7,3 +7,5 @@ func RequestHugePages([]byte) {}
 
 // PopulateHugePage has no effect on this system.
 func PopulateHugePage([]byte) {}
+
+func collapseHugePage(uintptr) {}

@@ -39,7 +39,7 @@ func startHTTPServer(config Config, network *transport.Config, isReady func() bo
 	if credentials != nil {
 		listener = tls.NewListener(listener, credentials.NewServerConfig(tls.VerifyClientCertIfGiven))
 	}
-	server := &http.Server{Handler: newHandler(config, isReady), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
+	server := &http.Server{Handler: newHandler(config, credentials, isReady), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
 	go func() {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			slog.Error("HTTP server failed", "address", address, "error", err)
@@ -48,9 +48,9 @@ func startHTTPServer(config Config, network *transport.Config, isReady func() bo
 	return server, nil
 }
 
-func newHandler(config Config, isReady func() bool) http.Handler {
+func newHandler(config Config, credentials *certs.Credentials, isReady func() bool) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", restrictPeers(promhttp.HandlerFor(newGatherer(config.ForeignComponents), promhttp.HandlerOpts{}), checkMonitorPeer))
+	mux.Handle("GET /metrics", restrictPeers(promhttp.HandlerFor(newGatherer(config.ForeignComponents, credentials), promhttp.HandlerOpts{}), checkMonitorPeer))
 	mux.HandleFunc("GET /health", func(writer http.ResponseWriter, _ *http.Request) {
 		_, _ = io.WriteString(writer, "healthy\n")
 	})
@@ -91,14 +91,21 @@ func checkMonitorPeer(state tls.ConnectionState) error {
 	return nil
 }
 
-func newGatherer(foreignComponents []string) prometheus.GathererFunc {
+func newGatherer(foreignComponents []string, credentials *certs.Credentials) prometheus.GathererFunc {
+	registry := prometheus.NewRegistry()
+	if credentials != nil {
+		registry.MustRegister(prometheus.NewGaugeFunc(
+			prometheus.GaugeOpts{Name: "ordex_certificate_expiry_timestamp_seconds", Help: "End of the validity of node.crt, in Unix time."},
+			func() float64 { return float64(credentials.GetExpiry().Unix()) },
+		))
+	}
 	isForeign := func(family *dto.MetricFamily) bool {
 		return slices.ContainsFunc(foreignComponents, func(component string) bool {
 			return strings.HasPrefix(family.GetName(), "ordex_"+component+"_")
 		})
 	}
 	return func() ([]*dto.MetricFamily, error) {
-		families, err := prometheus.DefaultGatherer.Gather()
+		families, err := prometheus.Gatherers{prometheus.DefaultGatherer, registry}.Gather()
 		return slices.DeleteFunc(families, isForeign), err
 	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
 // Config holds the settings that all roles share.
@@ -32,10 +33,10 @@ type Config struct {
 	MinProcs int
 	// HasFixedThreadCount keeps every thread of GOMAXPROCS in use, which lowers the tail latency a little. It is
 	// off because spare threads cost CPU; turn it on where the process has its cores to itself and latency
-	// matters more. See journal/processors.md.
+	// matters more. See journal/decisions/processors.md.
 	HasFixedThreadCount bool
 	// DropUnsyncedWrites makes SIGKILL act like a power loss. It is for `ordex chaos` only: it costs
-	// memory and a copy of every written byte (journal/fault-injection.md).
+	// memory and a copy of every written byte (journal/decisions/fault-injection.md).
 	DropUnsyncedWrites bool
 	// SyncBlockDirectory, with DropUnsyncedWrites, blocks every sync while it has a file whose name is the process ID.
 	SyncBlockDirectory string
@@ -70,6 +71,7 @@ func Run(ctx context.Context, config Config, network *transport.Config, serve fu
 	// Service managers send SIGHUP to ask for a reload. Certificates and passwords reload without it.
 	// SIGPIPE would end the process at the first log line after the reader of standard error has exited.
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
+	wait.RandomizePhase()
 	if config.MaxProcs > 0 {
 		runtime.GOMAXPROCS(config.MaxProcs)
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"sync"
 	"testing"
@@ -17,6 +18,11 @@ import (
 func offerLoad(controller *processorController, duration time.Duration, demand, share float64) (saturatedCount int) {
 	for range duration / processorSampleInterval {
 		load := processorLoad{duration: processorSampleInterval, busyCoreCount: min(demand, share*float64(controller.count))}
+		// Sakasegawa's approximation of the wait in an M/M/c queue.
+		count := float64(controller.count)
+		utilization := min(load.busyCoreCount/(share*count), 0.99)
+		load.runTime = 100 * time.Microsecond
+		load.schedulingDelay = time.Duration(float64(load.runTime) * math.Pow(utilization, math.Sqrt(2*count+2)-1) / (count * (1 - utilization)))
 		if load.busyCoreCount < demand {
 			load.schedulingDelay = 10 * time.Millisecond
 			saturatedCount++
@@ -35,10 +41,35 @@ func TestProcessorCountFollowsDemand(t *testing.T) {
 	offerLoad(controller, 5*processorSampleInterval, 100, 1)
 	require.Equal(t, 32, controller.count)
 	offerLoad(controller, time.Second, 5, 1)
-	require.Equal(t, 7, controller.count)
+	require.Equal(t, 6, controller.count)
 	offerLoad(controller, time.Second, 0, 1)
 	offerLoad(controller, 4*processorSampleInterval, 5, 0.5)
 	require.GreaterOrEqual(t, controller.count, 10, "a machine that withholds cores must not look idle")
+}
+
+// A closed loop keeps any number of processors nearly busy. The loads were measured with 64 clients of a gateway.
+func TestProcessorsThatOnlyLookBusyAreReleased(t *testing.T) {
+	busyCoreCounts := []float64{1: 1, 2, 2.95, 3.9, 4.7, 5.4, 5.7, 5.9}
+	delayMicroseconds := []time.Duration{1: 900, 400, 226, 172, 134, 112, 105, 100}
+	for _, initialCount := range []int{1, 8} {
+		controller := newProcessorController(1, 8)
+		controller.count = initialCount
+		for sample := range 200 {
+			controller.update(processorLoad{
+				duration: processorSampleInterval, busyCoreCount: busyCoreCounts[controller.count],
+				schedulingDelay: delayMicroseconds[controller.count] * time.Microsecond, runTime: 32 * time.Microsecond,
+			})
+			if sample >= 20 {
+				require.Equal(t, 5, controller.count, "sample %d from %d processors", sample, initialCount)
+			}
+		}
+	}
+}
+
+func TestLongTasksOnAllProcessorsAddOne(t *testing.T) {
+	controller := newProcessorController(1, 8)
+	controller.count = 5
+	require.Equal(t, 6, controller.update(processorLoad{duration: processorSampleInterval, busyCoreCount: 5, runTime: 10 * time.Millisecond}))
 }
 
 func TestProcessorCountKeepsItsMinimum(t *testing.T) {
@@ -81,4 +112,11 @@ func TestRuntimeFollowsTheController(t *testing.T) {
 		})
 	}
 	require.Eventually(t, func() bool { return runtime.GOMAXPROCS(0) == 2 }, time.Minute, 10*time.Millisecond)
+}
+
+func TestBulkProcessorsOutlastTheirRequestByASecond(t *testing.T) {
+	var bulk bulkProcessors
+	load := processorLoad{duration: spareProcessorDuration / 2}
+	actual := []int{bulk.update(load, false), bulk.update(load, true), bulk.update(load, false), bulk.update(load, false)}
+	require.Equal(t, []int{0, bulkProcessorCount, bulkProcessorCount, 0}, actual)
 }

@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -44,6 +45,29 @@ func (d directory) Write(_ context.Context, name string, content []byte) error {
 		return err
 	}
 	return d.Sync(name)
+}
+
+func (d directory) Create(_ context.Context, name string, content []byte) error {
+	parent := filepath.Dir(d.getPath(name))
+	if err := filesync.CreateDirectory(parent); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(parent, ".*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	// The caller may rely on an existing file, whose creator can have failed before its sync.
+	err = os.Link(file.Name(), d.getPath(name))
+	return cmp.Or(d.Sync(name), err)
+}
+
+func (d directory) RemoveAll(_ context.Context, name string) error {
+	return os.RemoveAll(d.getPath(name))
 }
 
 // Sync covers every directory up to d, since their creator may have failed or may still be running.

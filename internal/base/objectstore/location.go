@@ -7,7 +7,6 @@ package objectstore
 import (
 	"context"
 	"io"
-	"path"
 	"slices"
 	"strings"
 )
@@ -18,9 +17,13 @@ type Location interface {
 	Open(ctx context.Context, name string) (file io.ReadSeekCloser, sizeBytes int64, err error)
 	// Write creates or replaces a file, atomically and durably.
 	Write(ctx context.Context, name string, content []byte) error
+	// Create is Write, but fails with fs.ErrExist if the file exists, even if a lost attempt of this call has created it.
+	Create(ctx context.Context, name string, content []byte) error
+	// RemoveAll deletes a file, or a directory with its content, if it exists.
+	RemoveAll(ctx context.Context, name string) error
 	// Sync makes the name of an existing file durable, which an interrupted Write may not have done.
 	Sync(name string) error
-	// List returns the names of the files in a directory, without that directory, in ascending order.
+	// List returns the names of the files and directories in a directory, without that directory, in ascending order.
 	List(ctx context.Context, directory string) ([]string, error)
 }
 
@@ -35,17 +38,16 @@ func OpenLocation(address string) (Location, error) {
 	return directory(address), nil
 }
 
-// OpenFile opens the file at a path or an s3://BUCKET/KEY URL.
+// OpenFile opens the file at a path or an s3://BUCKET/KEY URL, whose key is used exactly as written.
 func OpenFile(ctx context.Context, address string) (file io.ReadSeekCloser, sizeBytes int64, err error) {
 	if !IsURL(address) {
 		return openLocalFile(address)
 	}
-	parent, name := path.Split(address)
-	location, err := openBucket(parent)
+	location, err := openBucket(address)
 	if err != nil {
 		return nil, 0, err
 	}
-	return location.Open(ctx, name)
+	return location.openKey(ctx, location.prefix)
 }
 
 // Read returns the content of a file, in the memory of buffer if it fits.

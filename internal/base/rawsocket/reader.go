@@ -19,9 +19,6 @@ type Reader struct {
 // MarkReadable makes the next Read ask the kernel.
 func (r *Reader) MarkReadable() { r.isDrained = false }
 
-// IsDrained reports whether the next Read will fail without asking the kernel.
-func (r *Reader) IsDrained() bool { return r.isDrained }
-
 // Read implements io.Reader. It fails with EAGAIN where that would block.
 func (r *Reader) Read(data []byte) (count int, err error) {
 	if r.isDrained {

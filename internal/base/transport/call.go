@@ -97,6 +97,9 @@ func (p *PendingCall) finish(reply []byte, err error) {
 // Conn returns the connection whose Flush sends the call.
 func (p *PendingCall) Conn() *Conn { return p.conn }
 
+// Done returns a channel that is closed when Wait would not block.
+func (p *PendingCall) Done() <-chan struct{} { return p.done }
+
 // IsDone reports whether Wait would not block.
 func (p *PendingCall) IsDone() bool {
 	select {
@@ -109,6 +112,9 @@ func (p *PendingCall) IsDone() bool {
 
 // Wait returns the reply, which the caller owns. If ctx ends first, it cancels the handler.
 func (p *PendingCall) Wait(ctx context.Context) ([]byte, error) {
+	if p.IsDone() {
+		return p.reply, p.err
+	}
 	select {
 	case <-p.done:
 		return p.reply, p.err
@@ -157,6 +163,11 @@ func (c *Conn) dispatchCallFrame(header frameHeader, body []byte) error {
 
 func (c *Conn) serveCall(method Method, request []byte, responder Responder) {
 	h := c.node.getHandler(method)
+	if h.getPartition != nil {
+		c.isHoldingReplies.Store(true)
+		c.addParallelCall(h, request, responder)
+		return
+	}
 	if h.asyncCall != nil {
 		c.isHoldingReplies.Store(true)
 		h.asyncCall(request, responder)

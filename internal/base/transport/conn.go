@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"ordex.invalid/ordex.git/internal/base/bytepool"
+	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
 const (
@@ -41,7 +42,10 @@ type Conn struct {
 	pendingTaken sync.Cond
 	calls        callTable
 
-	isConnected atomic.Bool
+	// blockedBytes is the size of the write that waits for the peer, or 0.
+	blockedBytes atomic.Int64
+	isConnected  atomic.Bool
+	flushes      wait.Coalescer
 	// isAwaitingPeer is set by a write and cleared by any sign of life.
 	isAwaitingPeer atomic.Bool
 	hasProgressed  atomic.Bool
@@ -49,9 +53,13 @@ type Conn struct {
 	silentTicks int
 	// isHoldingReplies makes replies wait for the flush at the end of the current burst.
 	isHoldingReplies atomic.Bool
-	// isFlushDeferred and flushTimer belong to the reader goroutine.
+	// queuedCalls counts the parallel calls that await a worker, and queuedCallBytes their requests.
+	queuedCalls     sync.WaitGroup
+	queuedCallBytes atomic.Int64
+	// The remaining fields belong to the reader goroutine.
 	isFlushDeferred bool
 	flushTimer      *time.Timer
+	parallelCalls   []parallelCall
 }
 
 func newConn(node *Node, class Class, isDialer bool) *Conn {
@@ -154,6 +162,9 @@ func (c *Conn) Flush() {
 	c.writeUntilEmpty(output)
 }
 
+// FlushCoalesced is Flush, but the goroutines that are runnable can first append to the same write.
+func (c *Conn) FlushCoalesced() { c.flushes.Run(c.Flush) }
+
 func (c *Conn) takePendingLocked() *bytepool.Buffer {
 	output := c.pending
 	c.pending, c.isFlushing = nil, output != nil
@@ -188,6 +199,7 @@ func (c *Conn) writeUntilEmpty(output *bytepool.Buffer) {
 			return
 		}
 		if len(unsent) > 0 {
+			c.blockedBytes.Store(int64(len(output.Data)))
 			go c.finishBlockedWrite(output, unsent)
 			return
 		}
@@ -202,6 +214,7 @@ func (c *Conn) finishBlockedWrite(output *bytepool.Buffer, unsent []byte) {
 		return
 	}
 	output.Release()
+	c.blockedBytes.Store(0)
 	c.writeUntilEmpty(c.takePending())
 }
 
@@ -236,13 +249,14 @@ func (c *Conn) run(l *link) {
 	c.cancel(l.socket.watchInput(r.readAvailable))
 	l.socket.Close()
 	c.failCalls(fmt.Errorf("%w: %s: %s", ErrConnectionLost, l.socket.RemoteAddr(), context.Cause(c.ctx).Error()))
+	c.queuedCalls.Wait()
 	r.closeHandlers()
 }
 
 // checkPeer repeats the checks of the handshake, after the node's cluster ID or version has changed.
 func (c *Conn) checkPeer() {
 	remote := c.link.remote
-	if err := cmp.Or(checkClusterID(c.node.ClusterID(), remote.clusterID), checkVersions(c.node.getVersions(), remote.versions)); err != nil {
+	if err := cmp.Or(checkClusterID(c.node.ClusterID(), remote.clusterID), c.node.checkVersions(c.node.getVersions(), remote.versions)); err != nil {
 		c.cancel(err)
 	}
 }

@@ -26,7 +26,7 @@ type Caller interface {
 
 // DescribePeer asks another node for its description, and tells it the active cluster version.
 func (n *Node) DescribePeer(ctx context.Context, peer Caller) (description Description, err error) {
-	reply, err := peer.Call(ctx, methodDescribe, []byte{byte(n.GetClusterVersion())})
+	reply, err := peer.Call(ctx, methodDescribe, []byte{byte(n.getVersions().Oldest)})
 	if err == nil {
 		err = json.Unmarshal(reply, &description)
 	}
@@ -43,37 +43,6 @@ func (n *Node) describeSelf(_ context.Context, request []byte) ([]byte, error) {
 		description.CertificateExpiry = n.credentials.GetExpiry().Unix()
 	}
 	return json.Marshal(description)
-}
-
-// GetClusterVersion returns a version that meta has activated. Nodes pass it on in every handshake.
-func (n *Node) GetClusterVersion() version.Cluster {
-	return max(version.Cluster(n.clusterVersion.Load()), n.config.Versions.Oldest)
-}
-
-// RaiseClusterVersion records that meta has activated a version. Builds that lack it lose their connections, and can open no others.
-func (n *Node) RaiseClusterVersion(active version.Cluster) {
-	n.mutex.Lock()
-	previous := n.clusterVersion.Swap(max(n.clusterVersion.Load(), uint32(active)))
-	n.mutex.Unlock()
-	if uint32(active) > previous {
-		for _, c := range n.listConnections() {
-			c.checkPeer()
-		}
-	}
-}
-
-func (n *Node) getVersions() version.Range {
-	return version.Range{Oldest: n.GetClusterVersion(), Newest: n.config.Versions.Newest}
-}
-
-func checkVersions(local, remote version.Range) error {
-	switch {
-	case remote.Newest < local.Oldest:
-		return fmt.Errorf("the peer implements cluster version %d, but %d is required: upgrade its binary", remote.Newest, local.Oldest)
-	case local.Newest < remote.Oldest:
-		return fmt.Errorf("this binary implements cluster version %d, but the peer requires %d: upgrade it", local.Newest, remote.Oldest)
-	}
-	return nil
 }
 
 // GetRemoteAddress returns the source of an accepted connection.

@@ -30,7 +30,7 @@ type hello struct {
 	class     Class
 	method    Method
 	clusterID ClusterID
-	// versions runs from the active cluster version to the newest that the sender implements.
+	// versions runs from the active cluster version, or version.Unknown, to the newest that the sender implements.
 	versions version.Range
 }
 
@@ -154,7 +154,7 @@ func (n *Node) exchangeHellos(
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(checkClusterID(local.clusterID, l.remote.clusterID), checkVersions(local.versions, l.remote.versions)); err != nil {
+	if err := cmp.Or(checkClusterID(local.clusterID, l.remote.clusterID), n.checkVersions(local.versions, l.remote.versions)); err != nil {
 		return nil, err
 	}
 	if l.remote.clusterID != 0 {

@@ -48,6 +48,9 @@ type Node struct {
 	warnings   rate.Sometimes
 	paths      paths
 
+	partitions        [partitionCount]partition
+	wrapParallelCalls func(serve func())
+
 	mutex       sync.RWMutex
 	peers       map[peerKey]*Peer
 	connections map[*Conn]struct{}
@@ -69,6 +72,7 @@ func NewNode(config Config) (*Node, error) {
 		config: config, credentials: credentials, address: config.AdvertiseAddress,
 		warnings: rate.Sometimes{Interval: warningInterval},
 		peers:    map[peerKey]*Peer{}, connections: map[*Conn]struct{}{},
+		wrapParallelCalls: func(serve func()) { serve() },
 	}
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	n.HandleCall(methodDescribe, n.describeSelf)

@@ -84,7 +84,7 @@ func (p *Peer) recordDial(err error) error {
 	p.nextDialTime = time.Now().Add(p.redialDelay/2 + rand.N(p.redialDelay/2))
 	// The cause is kept as text, so that a dial timeout does not pass for the caller's own deadline.
 	p.dialError = fmt.Errorf("%w: %s: %s", ErrUnavailable, p.address, err.Error())
-	if errors.Is(err, ErrClusterMismatch) {
+	if _, isVersionError := errors.AsType[*VersionError](err); isVersionError || errors.Is(err, ErrClusterMismatch) {
 		p.dialError = fmt.Errorf("%w: %s: %w", ErrUnavailable, p.address, err)
 		p.node.logWarning("refused a connection", p.address, err)
 	} else if isCertificateError(err) {

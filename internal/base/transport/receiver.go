@@ -24,12 +24,14 @@ type MessageHandler interface {
 	Close()
 }
 
-// handler is what a node has registered for one method. Exactly one field is set.
+// handler is what a node has registered for one method. Exactly one function is set.
 type handler struct {
 	call              func(ctx context.Context, request []byte) ([]byte, error)
 	asyncCall         func(request []byte, responder Responder)
 	newMessageHandler func(*Conn) MessageHandler
 	stream            func(context.Context, *Stream) error
+	// getPartition, unless nil, makes asyncCall a parallel call.
+	getPartition func(request []byte) uint32
 }
 
 // HandleMessages registers newHandler, which is called on the first message of method on each connection.
@@ -170,6 +172,9 @@ func (r *receiver) endBurst() {
 		return
 	}
 	r.needsFlush = false
+	if len(r.conn.parallelCalls) > 0 {
+		r.conn.node.wrapParallelCalls(r.conn.serveParallelCalls)
+	}
 	for i := range r.handlers {
 		if h := &r.handlers[i]; h.isInBurst {
 			h.isInBurst = false

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"ordex.invalid/ordex.git/internal/testing/chaos/network"
+	"ordex.invalid/ordex.git/internal/tools/cluster/network"
 )
 
 func startClientBehindProxy(t *testing.T, faults *network.Network, relay, server *Node) *Node {

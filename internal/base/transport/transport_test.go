@@ -233,6 +233,20 @@ func TestUpgradeDisconnectsOlderBuilds(t *testing.T) {
 	require.Eventually(t, func() bool { return callEcho(t, oldClient, server.Address()) != nil }, 20*time.Second, time.Millisecond)
 }
 
+func TestNodeDoesNotActivateItsOldestVersionOnAPeer(t *testing.T) {
+	old, current := startNode(t, Config{Versions: version.Range{Oldest: 1, Newest: 2}}), startNode(t, Config{Versions: version.Range{Oldest: 2, Newest: 3}})
+	old.RaiseClusterVersion(1)
+	old.SetClusterID(1)
+	current.SetClusterID(1)
+	require.ErrorContains(t, callEcho(t, current, old.Address()), "stop every process")
+	require.Error(t, callEcho(t, old, current.Address()))
+	require.EqualValues(t, 1, old.GetClusterVersion())
+
+	current.RaiseClusterVersion(2)
+	require.Eventually(t, func() bool { return callEcho(t, old, current.Address()) == nil }, 20*time.Second, time.Millisecond)
+	require.EqualValues(t, 2, old.GetClusterVersion())
+}
+
 func TestTLSRefusesOtherAuthoritiesAndPlaintext(t *testing.T) {
 	config := newTLSConfig(t)
 	server := startNode(t, config)

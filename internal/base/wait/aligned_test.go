@@ -41,6 +41,24 @@ func TestAlignedSleepEndsAtASharedInstant(t *testing.T) {
 	})
 }
 
+func TestPhaseMovesSleepsAndTicksTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer phase.Store(0)
+		delays := map[time.Duration]bool{}
+		for range 10 {
+			RandomizePhase()
+			delay := GetAlignedDelay(Alignment)
+			delays[delay] = true
+			if tickDelay := getFirstTickDelay(Alignment); tickDelay != delay || (delay-Alignment).Abs() > Alignment/2 {
+				t.Errorf("a sleep takes %v and the first tick %v, expected the same value near %v", delay, tickDelay, Alignment)
+			}
+		}
+		if len(delays) == 1 {
+			t.Error("ten random phases have the same instants")
+		}
+	})
+}
+
 func TestShortDelayIsNotAligned(t *testing.T) {
 	if delay := GetAlignedDelay(time.Millisecond); delay != time.Millisecond {
 		t.Errorf("the delay is %v, expected 1ms", delay)

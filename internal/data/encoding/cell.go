@@ -44,7 +44,8 @@ const (
 const (
 	cellKeyText = cellValueDecimal + maxDecimalScale + 1 + iota
 	cellKeyTextDescending
-	cellValueBytes
+	// CellBytes is a field of a value that has a length, and is no decimal.
+	CellBytes
 	// CellRemainder is the rest of a key or value that has too many cells, is malformed, or is not canonical.
 	CellRemainder
 )
@@ -91,8 +92,8 @@ func AppendScalarCell(buffer []byte, kind CellKind, integer int64) []byte {
 	case CellInteger:
 		return types.AppendPackedScalar(buffer, integer)
 	}
-	buffer = appendDecimal(StartTextCell(buffer, cellValueBytes), integer, int(kind-cellValueDecimal))
-	return FinishTextCell(buffer, cellValueBytes, start)
+	buffer = appendDecimal(StartTextCell(buffer, CellBytes), integer, int(kind-cellValueDecimal))
+	return FinishTextCell(buffer, CellBytes, start)
 }
 
 // StartTextCell appends a placeholder for the tag that precedes the text of a cell.

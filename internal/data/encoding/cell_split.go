@@ -95,7 +95,7 @@ func buildFieldHeader(tag byte) cellHeader {
 	case field.IsScalar():
 		return cellHeader{kind: CellInteger, length: uint8(length), nextState: atValueField, immediate: int8(field.Int())}
 	}
-	return cellHeader{kind: cellValueBytes, length: 1, nextState: atValueField}
+	return cellHeader{kind: CellBytes, length: 1, nextState: atValueField}
 }
 
 // ReadCells reads the next cell of each cursor into kinds and payloads, which are as long as cursors.
@@ -178,7 +178,7 @@ func (c *Cursor) readText(data []byte, kind CellKind) (CellKind, int64) {
 			c.offset, c.state = start+uint32(length)+1, atKeyColumn
 			return kind, packTextPosition(start+1, c.offset-1)
 		}
-	case cellValueBytes:
+	case CellBytes:
 		var scratch [1 + binary.MaxVarintLen64]byte
 		field, length := types.ReadPacked(rest, 0)
 		text := field.Bytes()

@@ -8,13 +8,15 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 )
 
-// Computation has the expressions of a partial or expression index. Slot i of each is the table's column i.
+// Computation has the expressions of a partial, expression or inverted index. Slot i of each is the table's column i.
 type Computation struct {
 	// Predicate is nil if every row has an entry.
 	Predicate expr.Expr
 	// Values has the computed key columns, whose positions start at FirstPosition, after the table's own.
 	Values        []expr.Expr
 	FirstPosition int
+	// TermSources is set for an inverted index.
+	TermSources []TermSource
 }
 
 // ListInputColumns returns the positions of the table columns from which the entries derive, in ascending order.
@@ -32,7 +34,7 @@ func (l *IndexLayout) ListInputColumns() (positions []int) {
 	return slices.Compact(positions)
 }
 
-// ListColumns returns the positions that the expressions read. c may be nil.
+// ListColumns returns the positions that the expressions and term sources read. c may be nil.
 func (c *Computation) ListColumns() (positions []int) {
 	if c == nil {
 		return nil
@@ -51,6 +53,11 @@ func (c *Computation) listReferences() (columns []*expr.Column) {
 			}
 			return true
 		})
+	}
+	for _, source := range c.TermSources {
+		if source.Column < c.FirstPosition {
+			columns = append(columns, expr.NewColumn(source.Column, "", source.Type))
+		}
 	}
 	return columns
 }
@@ -111,6 +118,7 @@ type portableComputation struct {
 	Expressions   []expr.Stored
 	HasPredicate  bool
 	FirstPosition int
+	TermSources   []TermSource `json:",omitempty"`
 }
 
 // Encode returns the input of DecodeComputation. c may be nil.
@@ -118,7 +126,9 @@ func (c *Computation) Encode() []byte {
 	if c == nil {
 		return nil
 	}
-	portable := portableComputation{ColumnTypes: map[int]types.StoredType{}, HasPredicate: c.Predicate != nil, FirstPosition: c.FirstPosition}
+	portable := portableComputation{
+		ColumnTypes: map[int]types.StoredType{}, HasPredicate: c.Predicate != nil, FirstPosition: c.FirstPosition, TermSources: c.TermSources,
+	}
 	for _, column := range c.listReferences() {
 		portable.ColumnTypes[column.Slot] = column.Type().Encode()
 	}
@@ -145,9 +155,18 @@ func DecodeComputation(data []byte) (_ *Computation, err error) {
 	for i := 0; i < len(expressions) && err == nil; i++ {
 		expressions[i], err = portable.Expressions[i].Build(columnTypes)
 	}
-	result := &Computation{Values: expressions, FirstPosition: portable.FirstPosition}
+	if err != nil {
+		return nil, err
+	}
+	result := &Computation{Values: expressions, FirstPosition: portable.FirstPosition, TermSources: portable.TermSources}
 	if portable.HasPredicate {
 		result.Predicate, result.Values = expressions[0], expressions[1:]
 	}
-	return result, err
+	for _, value := range result.Values {
+		columnTypes = append(columnTypes, value.Type())
+	}
+	for index, source := range result.TermSources {
+		result.TermSources[index].Type = columnTypes[source.Column]
+	}
+	return result, nil
 }

@@ -66,7 +66,7 @@ func NewDecoder(layout *IndexLayout, slots []ColumnSlot) (*Decoder, error) {
 	keyFieldCount, valueFieldCount := 0, 0
 	for _, column := range keyColumns {
 		field := keyField{slot: noSlot, isEscaped: column.Type.Kind == types.KindBytea}
-		if !column.isLossy() {
+		if !column.IsLossy() {
 			field.slot = takeSlot(column.Column)
 		}
 		decoder.keyFields = append(decoder.keyFields, field)
@@ -145,12 +145,6 @@ func (d *Decoder) GetFieldMask() (mask uint64) {
 		}
 	}
 	return mask
-}
-
-// FindField returns the index of the value's field that d decodes into slot.
-func (d *Decoder) FindField(slot int) (field int, found bool) {
-	field = slices.Index(d.valueSlots, slot)
-	return field, field >= 0
 }
 
 // ListSkippedTypes returns the types of the stored columns of layout that d leaves out.

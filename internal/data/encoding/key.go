@@ -65,10 +65,11 @@ type KeyColumn struct {
 	NullsFirst bool
 }
 
-// isLossy reports whether values that compare equal can differ, so that the key cannot restore them.
-func (c *KeyColumn) isLossy() bool {
+// IsLossy reports whether values that compare equal can differ, so that the key cannot restore them.
+func (c *KeyColumn) IsLossy() bool {
 	switch c.Type.Kind {
-	case types.KindFloat4, types.KindFloat8, types.KindNumeric, types.KindInterval, types.KindJSONB, types.KindBpchar:
+	case types.KindFloat4, types.KindFloat8, types.KindNumeric, types.KindInterval, types.KindJSONB, types.KindBpchar,
+		types.KindTSVector, types.KindTSQuery:
 		return true
 	}
 	return c.Type.IsArray
@@ -109,6 +110,16 @@ func complement(data []byte) {
 	}
 }
 
+// moveJustBefore changes the keys of an array's elements so that they sort before it, and after every smaller array.
+func moveJustBefore(elements []byte) []byte {
+	for index := len(elements) - 1; ; index-- {
+		if elements[index]--; elements[index] != 0xff {
+			// The suffix is longer than any integer, and no tag is as high.
+			return append(elements, "\xff\xff\xff\xff\xff\xff\xff\xff\xff"...)
+		}
+	}
+}
+
 func (c KeyColumn) appendBytesValue(key []byte, value types.Datum) []byte {
 	switch {
 	case c.Type.IsArray:
@@ -116,11 +127,16 @@ func (c KeyColumn) appendBytesValue(key []byte, value types.Datum) []byte {
 		for element := range value.Elements() {
 			elements = KeyColumn{Type: c.Type.Element()}.Append(elements, element)
 		}
+		if value.GetLowerBound() == 0 {
+			elements = moveJustBefore(elements)
+		}
 		return append(appendEscaped(append(key, tagTerminated), elements), 0)
 	case c.Type.Kind == types.KindNumeric:
 		return append(value.Numeric().AppendSortKey(append(key, tagTerminated)), 0)
 	case c.Type.Kind == types.KindJSONB:
 		return append(appendEscaped(append(key, tagTerminated), value.JSON().AppendSortKey(nil)), 0)
+	case c.Type.IsTextSearch():
+		return append(appendEscaped(append(key, tagTerminated), c.Type.AppendTextSearchKey(nil, value)), 0)
 	case c.Type.Kind == types.KindBpchar:
 		return append(c.appendUnterminated(key, value.TrimPadding().Bytes()), 0)
 	case c.Type.Kind == types.KindUUID:
@@ -255,3 +271,17 @@ func HashPrefix(key []byte) uint64 { return xxhash.Sum64(key[:GetPrefixLength(ke
 
 // HasWholePrefix reports whether key contains a complete first column.
 func HasWholePrefix(key []byte) bool { return findColumnEnd(key, skipBucketHeader(key)) >= 0 }
+
+// maxHashedColumnCount bounds the hashes of one key.
+const maxHashedColumnCount = 4
+
+// VisitPrefixHashes visits the hashes of the index ID with the first complete column of key, with the first two, and so on.
+func VisitPrefixHashes(key []byte, visit func(hash uint64)) {
+	end := skipBucketHeader(key)
+	for range maxHashedColumnCount {
+		if end = findColumnEnd(key, end); end < 0 {
+			return
+		}
+		visit(xxhash.Sum64(key[:end]))
+	}
+}

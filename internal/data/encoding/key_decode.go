@@ -9,6 +9,18 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 )
 
+// DecodeKeyColumns sets row[column.Column] for those of columns that are not lossy. key starts with their encodings.
+func DecodeKeyColumns(row []types.Datum, columns []KeyColumn, key []byte, scratch *[]byte) {
+	start := 0
+	for i := range columns {
+		column, end := &columns[i], findColumnEnd(key, start)
+		if !column.IsLossy() {
+			row[column.Column] = decodeColumn(key, start, end, column.Type.Kind == types.KindBytea, scratch)
+		}
+		start = end
+	}
+}
+
 // decodeColumn decodes the column key[start:end], as findColumnEnd delimits it. isEscaped is set
 // for bytea. The result points into key, or into *scratch if the bytes must be transformed.
 func decodeColumn(key []byte, start, end int, isEscaped bool, scratch *[]byte) types.Datum {

@@ -26,12 +26,14 @@ type IndexLayout struct {
 	// KeyColumns are the declared columns; in the primary index, the primary key.
 	KeyColumns []KeyColumn
 	// SuffixColumns are the primary key columns that KeyColumns lacks. They follow in the key,
-	// unless IsUnique is set and no key column is NULL. If IsUnique is set they are in the value.
+	// unless AppendKey reports it as unique. If IsUnique is set they are in the value.
 	SuffixColumns []KeyColumn
 	// StoredColumns are the other columns of the table (primary index), or the INCLUDE columns.
 	// Columns may be appended later, but never removed or reordered.
 	StoredColumns []StoredColumn
 	IsUnique      bool
+	// HasEqualNulls makes a key with a NULL unique too: NULLS NOT DISTINCT.
+	HasEqualNulls bool
 	// BucketCount is the number of hash buckets of the first key column, or 0.
 	BucketCount int
 	// Computation is nil unless the index is partial or has expressions. AppendKey and AppendValue then
@@ -47,7 +49,7 @@ func (l *IndexLayout) HasColumn(column int) bool {
 }
 
 // AppendKey appends the key of the entry for a table row. isUnique reports that another row with
-// the same key violates uniqueness: IsUnique is set and no key column is NULL.
+// the same key violates uniqueness: IsUnique is set and, without HasEqualNulls, no key column is NULL.
 func (l *IndexLayout) AppendKey(key []byte, row []types.Datum) (result []byte, isUnique bool) {
 	start := len(key)
 	key, isUnique = AppendIndexID(key, l.IndexID), l.IsUnique
@@ -62,7 +64,7 @@ func (l *IndexLayout) AppendKey(key []byte, row []types.Datum) (result []byte, i
 			key = appendInteger(key, value.Int())
 		} else {
 			key = column.Append(key, *value)
-			isUnique = isUnique && !value.IsNull()
+			isUnique = isUnique && (!value.IsNull() || l.HasEqualNulls)
 		}
 		if index == 0 && l.BucketCount > 0 {
 			key[start+IndexIDLength+1] = byte(hashColumn(key[firstColumnStart:], l.BucketCount))
@@ -88,12 +90,12 @@ func (l *IndexLayout) visitValueFields(visit func(column int, missing types.Datu
 // appendRepeatedColumns appends the positions of the key and suffix columns that are also in the value.
 func (l *IndexLayout) appendRepeatedColumns(positions []int) []int {
 	for index := range l.KeyColumns {
-		if column := &l.KeyColumns[index]; column.isLossy() {
+		if column := &l.KeyColumns[index]; column.IsLossy() {
 			positions = append(positions, column.Column)
 		}
 	}
 	for index := range l.SuffixColumns {
-		if column := &l.SuffixColumns[index]; l.IsUnique || column.isLossy() {
+		if column := &l.SuffixColumns[index]; l.IsUnique || column.IsLossy() {
 			positions = append(positions, column.Column)
 		}
 	}
@@ -122,6 +124,15 @@ func (l *IndexLayout) AppendValue(value []byte, row []types.Datum) []byte {
 		}
 	}
 	return value
+}
+
+// FindStoredField returns the position of a stored column among the fields of a value, or -1.
+func (l *IndexLayout) FindStoredField(column int) int {
+	index := slices.IndexFunc(l.StoredColumns, func(candidate StoredColumn) bool { return candidate.Column == column })
+	if index < 0 {
+		return -1
+	}
+	return len(l.appendRepeatedColumns(nil)) + index
 }
 
 // ListDroppedFields returns the ascending positions of the dropped columns among the fields of a value.

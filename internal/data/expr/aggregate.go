@@ -72,6 +72,8 @@ func NewAggregate(name string, arguments []Expr) (*Aggregate, error) {
 	isBoolean := strings.HasPrefix(name, "bool_") || name == "every"
 	argumentType := arguments[0].Type().Base()
 	switch {
+	case argumentType == types.Time && (name == "sum" || name == "avg"):
+		argumentType = types.Interval
 	case argumentType != types.Unknown:
 	case name == "sum" || name == "avg" || name == "array_agg":
 		return nil, sqlerror.Newf(pgerrcode.AmbiguousFunction, "function %s(unknown) is not unique", name).WithHint(castHint)
@@ -81,7 +83,7 @@ func NewAggregate(name string, arguments []Expr) (*Aggregate, error) {
 		argumentType = types.Text
 	}
 	aggregate.Argument = arguments[0]
-	if aggregate.Argument.Type() == types.Unknown {
+	if aggregate.Argument.Type().Base() != argumentType {
 		var err error
 		aggregate.Argument, err = NewCast(arguments[0], argumentType, Implicit)
 		if err != nil {
@@ -105,12 +107,13 @@ func NewAggregate(name string, arguments []Expr) (*Aggregate, error) {
 		return nil, sqlerror.NewUnsupported("array_agg of arrays")
 	case name == "array_agg":
 		aggregate.result, aggregate.newAccumulator = argumentType.Array(), func() Accumulator { return &collector{} }
-	case isBoolean == (argumentType == types.Bool) && argumentType != types.UUID && argumentType != types.Void && !argumentType.IsJSON():
+	case isBoolean == (argumentType == types.Bool) && argumentType != types.UUID && argumentType != types.Void && !argumentType.IsJSON() && !argumentType.IsTextSearch():
 		direction, compare := -1, types.GetComparator(argumentType)
 		if name == "max" || name == "bool_or" {
 			direction = 1
 		}
 		aggregate.result = argumentType
+		aggregate.result.Identifier = types.NoIdentifier
 		if argumentType.IsText() && argumentType.Kind != types.KindBpchar {
 			aggregate.result = types.Text
 		}
@@ -126,7 +129,7 @@ func NewAggregate(name string, arguments []Expr) (*Aggregate, error) {
 func resolveSum(argument types.Type, isAverage bool) (types.Type, func() Accumulator) {
 	result := argument
 	switch {
-	case argument == types.OID || !argument.IsNumber() && argument != types.Interval:
+	case argument.Kind == types.KindOID || !argument.IsNumber() && argument != types.Interval:
 		return result, nil
 	case argument.IsFloat() && isAverage:
 		result = types.Float8

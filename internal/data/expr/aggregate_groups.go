@@ -181,13 +181,40 @@ func (g *GroupStates) GetResult(groupIndex, callIndex int) (types.Datum, error) 
 func (g *GroupStates) GetPartialResult(groupIndex, callIndex int) (types.Datum, error) {
 	switch state := g.states[groupIndex*len(g.kinds)+callIndex]; {
 	case state.count == hasAccumulator:
-		return g.accumulators[state.value].GetResult()
+		accumulator := g.accumulators[state.value]
+		g.sizeBytes -= accumulator.GetSize()
+		result, err := accumulator.GetResult()
+		g.sizeBytes += accumulator.GetSize()
+		return result, err
 	case g.kinds[callIndex] <= stateValueCount:
 		return types.NewInt(state.count), nil
 	case state.count == 0:
 		return types.Null, nil
 	default:
 		return types.NewInt(state.value), nil
+	}
+}
+
+// ClearGroup removes the values of a group, and frees their memory.
+func (g *GroupStates) ClearGroup(groupIndex int) {
+	for callIndex, call := range g.calls {
+		state := &g.states[groupIndex*len(g.kinds)+callIndex]
+		if state.count != hasAccumulator {
+			*state = callState{}
+			continue
+		}
+		accumulator := &g.accumulators[state.value]
+		g.sizeBytes -= (*accumulator).GetSize()
+		if g.kinds[callIndex] == stateGeneral {
+			*accumulator = call.NewAccumulator()
+			g.sizeBytes += (*accumulator).GetSize()
+		} else {
+			*accumulator, *state = nil, callState{}
+		}
+	}
+	for last := len(g.accumulators) - 1; last >= 0 && g.accumulators[last] == nil; last-- {
+		g.accumulators = g.accumulators[:last]
+		g.sizeBytes -= interfaceBytes
 	}
 }
 

@@ -20,6 +20,11 @@ type OrderKey struct {
 // DependsOnOrder reports whether the order of the values shows in the result.
 func (a *Aggregate) DependsOnOrder() bool { return a.GetPartialName() == "" }
 
+// RemovesDuplicates reports whether a is a result of WithOrder with isDistinct.
+func (a *Aggregate) RemovesDuplicates() bool { return a.prefix == distinctPrefix }
+
+const distinctPrefix = "DISTINCT "
+
 // WithOrder returns an aggregate that takes the values of a group in the order of keys. With
 // isDistinct it takes equal ones once, and keys, which may be empty, must be among its arguments.
 func (a *Aggregate) WithOrder(keys []OrderKey, isDistinct bool) (*Aggregate, error) {
@@ -35,7 +40,7 @@ func (a *Aggregate) WithOrder(keys []OrderKey, isDistinct bool) (*Aggregate, err
 		result.suffix = " ORDER BY " + strings.Join(texts, ", ")
 	}
 	if isDistinct {
-		result.prefix = "DISTINCT "
+		result.prefix = distinctPrefix
 		for _, argument := range a.arguments {
 			keys = append(slices.Clip(keys), OrderKey{Value: argument})
 		}

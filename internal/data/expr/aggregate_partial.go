@@ -87,3 +87,31 @@ func (s *summation) Merge(count int64, value types.Datum) error {
 	}
 	return nil
 }
+
+// AppendAccumulator adds the values of source after those of target. Both belong to one aggregate, which has a GetPartialName.
+func AppendAccumulator(target, source Accumulator) error {
+	switch source := source.(type) {
+	case *counter:
+		return target.(*counter).Merge(source.count, types.Null)
+	case *summation:
+		return target.(*summation).addTotals(source)
+	}
+	return target.Add(source.(*extremum).value)
+}
+
+func (s *summation) addTotals(source *summation) error {
+	switch {
+	case source.count == 0:
+		return nil
+	case s.argument == types.Interval:
+		total, err := s.intervalTotal.Add(source.intervalTotal, 1)
+		s.count, s.intervalTotal = s.count+source.count, total
+		return err
+	}
+	total, err := source.decimalTotal.GetResult()
+	if err != nil {
+		return err
+	}
+	s.decimalTotal.AddInt(source.integerTotal)
+	return s.Merge(source.count, types.NewBytes(total))
+}

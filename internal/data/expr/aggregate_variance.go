@@ -14,7 +14,7 @@ import (
 func resolveVariance(name string, argument types.Type) (types.Type, func() Accumulator) {
 	form := varianceForm{isSample: !strings.HasSuffix(name, "_pop"), isDeviation: strings.HasPrefix(name, "stddev")}
 	switch {
-	case argument == types.OID || !argument.IsNumber():
+	case argument.Kind == types.KindOID || !argument.IsNumber():
 		return argument, nil
 	case argument.IsFloat():
 		return types.Float8, func() Accumulator { return &floatVariance{varianceForm: form} }

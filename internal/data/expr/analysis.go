@@ -50,6 +50,17 @@ func IsStrict(node Expr) bool {
 	return false
 }
 
+// GetBinaryOperator returns the operator that node applies to its two operands, or "" for any other node.
+func GetBinaryOperator(node Expr) string {
+	if comparison, isComparison := node.(*Comparison); isComparison {
+		return comparison.Operator.String()
+	}
+	if call, isCall := node.(*Call); isCall && call.function.syntax == operatorSyntax && len(call.Arguments) == 2 {
+		return call.function.name
+	}
+	return ""
+}
+
 // IsVolatileFunction reports whether a built-in function with name is volatile.
 func IsVolatileFunction(name string) bool {
 	return slices.ContainsFunc(builtins[name], func(overload *function) bool { return overload.volatility == volatile })

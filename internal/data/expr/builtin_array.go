@@ -3,7 +3,6 @@ package expr
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"ordex.invalid/ordex.git/internal/data/types"
 )
@@ -50,20 +49,15 @@ func newArrayCall(name string, operands []Expr) (Expr, error) {
 		return nil, newUndefinedFunctionError(name, operands)
 	}
 	overloads := registry{}
-	overloads.addArrayMeasures(elementType.Array(), operands[0].Type().GetFirstSubscript())
+	overloads.addArrayMeasures(elementType.Array())
 	overloads.addArrayBuilders(elementType)
 	if elementType.CheckKeyType() == nil {
-		overloads.addArraySearches(elementType, operands[0].Type().GetFirstSubscript())
+		overloads.addArraySearches(elementType)
 		overloads.addArraySetOperators(elementType)
 	}
-	startsAtZero := operands[strings.IndexByte(parameters, 'a')].Type().GetFirstSubscript() == 0
 	overload, operands, err := resolveFunction(name, overloads[name], operands)
 	if err != nil {
 		return nil, err
-	}
-	// As in PostgreSQL, a modified array keeps its lower bound.
-	if startsAtZero && overload.result.IsArray && name != "array_positions" {
-		return SetStartsAtZero(overload.newCall(operands...), true), nil
 	}
 	return overload.newCall(operands...), nil
 }
@@ -72,23 +66,28 @@ func (r registry) addNullAccepting(name string, result types.Type, evaluate eval
 	r.addFunction(name, function{result: result, evaluate: evaluate, parameters: parameters, acceptsNull: true})
 }
 
-func (r registry) addArrayMeasures(array types.Type, firstSubscript int64) {
+func (r registry) addArrayMeasures(array types.Type) {
 	r.add("cardinality", types.Int4, func(_ *Context, values arguments) (types.Datum, error) {
 		return types.NewInt(CountElements(values[0])), nil
 	}, array)
 	// An empty array has no dimension.
-	addDimension := func(name string, measure func(count int64) int64, parameters ...types.Type) {
+	addDimension := func(name string, measure func(lowerBound, count int64) int64, parameters ...types.Type) {
 		r.add(name, types.Int4, func(_ *Context, values arguments) (types.Datum, error) {
 			if count := CountElements(values[0]); count > 0 && (len(parameters) == 1 || values[1].Int() == 1) {
-				return types.NewInt(measure(count)), nil
+				return types.NewInt(measure(values[0].GetLowerBound(), count)), nil
 			}
 			return types.Null, nil
 		}, parameters...)
 	}
-	addDimension("array_ndims", func(int64) int64 { return 1 }, array)
-	addDimension("array_length", func(count int64) int64 { return count }, array, types.Int4)
-	addDimension("array_lower", func(int64) int64 { return firstSubscript }, array, types.Int4)
-	addDimension("array_upper", func(count int64) int64 { return firstSubscript + count - 1 }, array, types.Int4)
+	addDimension("array_ndims", func(_, _ int64) int64 { return 1 }, array)
+	addDimension("array_length", func(_, count int64) int64 { return count }, array, types.Int4)
+	addDimension("array_lower", func(lowerBound, _ int64) int64 { return lowerBound }, array, types.Int4)
+	addDimension("array_upper", func(lowerBound, count int64) int64 { return lowerBound + count - 1 }, array, types.Int4)
+}
+
+func concatenateArrays(ctx *Context, left, right types.Datum, lowerBound int64) (types.Datum, error) {
+	result, err := concatenate(ctx, arguments{left.WithLowerBound(1), right.WithLowerBound(1)})
+	return result.WithLowerBound(lowerBound), err
 }
 
 func (r registry) addArrayBuilders(element types.Type) {
@@ -97,13 +96,16 @@ func (r registry) addArrayBuilders(element types.Type) {
 		if values[0].IsNull() && values[1].IsNull() {
 			return types.Null, nil
 		}
-		return concatenate(ctx, values)
+		if len(values[0].Bytes()) == 0 {
+			return concatenateArrays(ctx, values[0], values[1], values[1].GetLowerBound())
+		}
+		return concatenateArrays(ctx, values[0], values[1], values[0].GetLowerBound())
 	}, array, array)
 	r.addNullAccepting("array_append", array, func(ctx *Context, values arguments) (types.Datum, error) {
-		return concatenate(ctx, arguments{values[0], types.NewArray(values[1:2])})
+		return concatenateArrays(ctx, values[0], types.NewArray(values[1:2]), values[0].GetLowerBound())
 	}, array, element)
 	r.addNullAccepting("array_prepend", array, func(ctx *Context, values arguments) (types.Datum, error) {
-		return concatenate(ctx, arguments{types.NewArray(values[:1]), values[1]})
+		return concatenateArrays(ctx, types.NewArray(values[:1]), values[1], values[1].GetLowerBound())
 	}, element, array)
 
 	format, formatText := types.GetOutputFunc(element, types.TextFormat), types.GetOutputFunc(types.Text, types.TextFormat)
@@ -126,11 +128,11 @@ func (r registry) addArrayBuilders(element types.Type) {
 }
 
 // addArraySearches registers the functions that look for an element, which may be NULL.
-func (r registry) addArraySearches(element types.Type, firstSubscript int64) {
+func (r registry) addArraySearches(element types.Type) {
 	array, compare := element.Array(), types.GetComparator(element)
 	r.addNullAccepting("array_position", types.Int4, func(ctx *Context, values arguments) (types.Datum, error) {
 		order := interruptibleComparator{ctx: ctx, comparator: compare}
-		for position, value := range enumerateElements(values[0], firstSubscript) {
+		for position, value := range enumerateElements(values[0]) {
 			if order.compare(value, values[1]) == 0 {
 				return types.NewInt(position), order.err
 			}
@@ -154,7 +156,7 @@ func (r registry) addArraySearches(element types.Type, firstSubscript int64) {
 				return types.Null, err
 			}
 			packed := make([]byte, 0, sizeBytes)
-			for position, value := range enumerateElements(values[0], firstSubscript) {
+			for position, value := range enumerateElements(values[0]) {
 				if order.compare(value, values[1]) == 0 {
 					packed = appendMatch(packed, position, values[2])
 				} else if keepsOthers {
@@ -163,6 +165,9 @@ func (r registry) addArraySearches(element types.Type, firstSubscript int64) {
 				if err := cmp.Or(order.err, ctx.reserveValue(int64(len(packed)))); err != nil {
 					return types.Null, err
 				}
+			}
+			if keepsOthers {
+				return types.NewBytes(packed).WithLowerBound(values[0].GetLowerBound()), nil
 			}
 			return types.NewBytes(packed), nil
 		}

@@ -171,6 +171,8 @@ func extractField(ctx *Context, t types.Type, value types.Datum, unit datetime.U
 		return datetime.Field{}, datetime.ErrUnit
 	case t == types.Interval:
 		return value.Interval().Extract(unit)
+	case t == types.Time:
+		return datetime.ExtractFromTime(value.Int(), unit)
 	case t == types.Date:
 		return datetime.ExtractFromDate(value.Int(), unit)
 	default:
@@ -206,6 +208,8 @@ func convertFieldToFloat(field datetime.Field, unit datetime.Unit, t types.Type,
 		return float64(field.Whole) + float64(field.Fraction)/math.Pow10(field.Scale)
 	case t == types.Interval:
 		return value.Interval().GetSeconds()
+	case t == types.Time:
+		return float64(value.Int()) / float64(datetime.Second)
 	}
 	if microseconds, isExact := subtractIntegers(value.Int(), datetime.UnixEpoch); isExact {
 		return float64(microseconds) / float64(datetime.Second)
@@ -324,12 +328,11 @@ func makeTimestamp(ctx *Context, values []types.Datum) (types.Datum, error) {
 	if err != nil {
 		return types.Null, err
 	}
-	hours, minutes, seconds := values[3].Int(), values[4].Int(), values[5].Float()
-	clock := hours*datetime.Hour + minutes*datetime.Minute + int64(math.RoundToEven(seconds*float64(datetime.Second)))
-	if hours < 0 || hours > 24 || minutes < 0 || minutes > 59 || !(seconds >= 0 && seconds <= 60) || clock > datetime.Day {
-		return types.Null, sqlerror.Newf(pgerrcode.DatetimeFieldOverflow, "time field value out of range: %d:%02d:%02g", hours, minutes, seconds)
+	clock, err := makeTime(ctx, arguments(values[3:]))
+	if err != nil {
+		return types.Null, err
 	}
-	return types.NewIntResult(datetime.CheckTimestamp(datetime.ConvertToTimestamp(date.Int()) + clock))
+	return types.NewIntResult(datetime.CheckTimestamp(datetime.ConvertToTimestamp(date.Int()) + clock.Int()))
 }
 
 // makeInterval takes years, months, weeks, days, hours, minutes and seconds. Missing ones are zero.

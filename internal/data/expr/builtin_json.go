@@ -24,18 +24,7 @@ func hasJSONType(operand Expr) bool { return operand.Type().Element().IsJSON() }
 
 // newJSONOperator returns nil if no operator of json or jsonb applies.
 func newJSONOperator(name string, operands []Expr) (Expr, error) {
-	if !slices.ContainsFunc(operands, hasJSONType) {
-		return nil, nil
-	}
-	candidates := selectOperators(jsonFunctions[name], getTypes(operands))
-	if len(candidates) != 1 {
-		return nil, nil
-	}
-	operands, err := candidates[0].convertOperands(operands)
-	if err != nil {
-		return nil, err
-	}
-	return candidates[0].newCall(operands...), nil
+	return jsonFunctions.newTypedOperator(name, operands, hasJSONType)
 }
 
 // convertJSONToText returns what ->> does for the result of ->.

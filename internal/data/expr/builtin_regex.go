@@ -6,7 +6,6 @@ import (
 	"regexp"
 	regexpsyntax "regexp/syntax"
 	"strings"
-	"unicode/utf8"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/jackc/pgerrcode"
@@ -27,9 +26,6 @@ const (
 // sharedPatternSyntax matches the patterns that mean the same to PostgreSQL and to Go. It excludes
 // back references, constraint escapes such as \b and \m, lookaround, and embedded options.
 var sharedPatternSyntax = regexp.MustCompile(`^(?s:[^\\(]|\\[^a-zA-Z0-9]|\\[dDsSwWnrt]|\(+(?:\?:|\\[^a-zA-Z0-9]|\\[dDsSwWnrt]|[^?\\(]|$))*$`)
-
-// ErrNonASCIIPattern is the error of ~* and !~* under the collation "C" for a pattern with a non-ASCII character.
-var ErrNonASCIIPattern = sqlerror.NewUnsupported(`a case-insensitive regular expression with non-ASCII characters under collation "C"`)
 
 var regexOperators = []string{"~", "!~", "~*", "!~*"}
 
@@ -79,9 +75,6 @@ func (p patternSyntax) compilePattern(ctx *Context, text string) (_ compiledPatt
 	if len(text) > maxPatternBytes || !sharedPatternSyntax.MatchString(text) {
 		return compiledPattern{}, sqlerror.NewUnsupported(fmt.Sprintf(
 			"a regular expression with back references, lookaround, options, constraint escapes or over %d bytes", maxPatternBytes))
-	}
-	if p.isASCII && p.ignoresCase && utf8.RuneCountInString(text) != len(text) {
-		return compiledPattern{}, ErrNonASCIIPattern
 	}
 	text, err = p.translatePattern(ctx, text)
 	if err != nil {

@@ -31,8 +31,11 @@ func (r registry) addSessionFunctions() {
 		}
 		return types.Null
 	})
-	// Every gateway accepts writes. Drivers ask this to find a primary.
-	addGetter("pg_is_in_recovery", types.Bool, func(Session) types.Datum { return types.NewBool(false) })
+	// Drivers ask this to find a primary.
+	addGetter("pg_is_in_recovery", types.Bool, func(session Session) types.Datum {
+		value, _ := session.GetSetting("in_hot_standby")
+		return types.NewBool(value == "on")
+	})
 	r.addStable("current_schemas", types.Name.Array(), func(ctx *Context, values arguments) (types.Datum, error) {
 		schemas := []types.Datum{types.NewText("pg_catalog")}
 		for _, name := range ctx.Session.GetSearchPath() {
@@ -90,7 +93,9 @@ func changeSetting(ctx *Context, values arguments) (types.Datum, error) {
 	if err := ctx.Session.SetSetting(strings.Clone(values[0].Text()), value, values[2].Bool()); err != nil {
 		return types.Null, err
 	}
+	identifiers := ctx.Identifiers
 	ctx.Environment = ctx.Session.NewEnvironment(ctx.TransactionTime)
+	ctx.Identifiers = identifiers
 	return getSetting(ctx, arguments{values[0]})
 }
 
@@ -107,6 +112,7 @@ var statelessVolatileFunctions = strings.Fields("random clock_timestamp pg_sleep
 func sleepSeconds(ctx *Context, values arguments) (types.Datum, error) {
 	if seconds := values[0].Float(); seconds > 0 {
 		duration := time.Duration(min(seconds, math.MaxInt32) * float64(time.Second))
+		defer wait.Suspend(ctx.Session.GetStatementContext()).Resume()
 		if err := wait.Sleep(ctx.Session.GetStatementContext(), duration); err != nil {
 			return types.Null, err
 		}

@@ -45,8 +45,7 @@ type function struct {
 	ignoresSessionAbbreviations bool
 	// refusesHostZone marks a copy from RefuseHostZone.
 	refusesHostZone bool
-	// rule is the member of LegacyRules that selects legacyVariant, in which isLegacy is set.
-	rule          LegacyRules
+	// isLegacy is set in the legacyVariant of an overload.
 	isLegacy      bool
 	legacyVariant *function
 	// evaluateList replaces evaluate if a call can have more values than arguments holds. If both

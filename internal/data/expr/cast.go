@@ -45,13 +45,6 @@ func NewCast(operand Expr, target types.Type, castContext CastContext) (Expr, er
 	if source == target || target == types.Unknown {
 		return operand, nil
 	}
-	if castContext == Explicit && target.IsArray && source.GetFirstSubscript() < target.GetFirstSubscript() {
-		converted, err := NewCast(cast{}.newCall(operand, source.Base()), target, castContext)
-		if err != nil {
-			return nil, err
-		}
-		return SetStartsAtZero(converted, true), nil
-	}
 	if source == types.Unknown && target.Base() == types.Interval && target != types.Interval {
 		// The modifier gives the unit of a bare number, as in interval '1' day, so the parser needs it.
 		text, err := assignType(operand, types.Text)
@@ -68,11 +61,14 @@ func NewCast(operand Expr, target types.Type, castContext CastContext) (Expr, er
 		return NewCast(typed, target, castContext)
 	}
 	found := findCast(source.Base(), target.Base())
-	if source.GetFirstSubscript() == 0 && target.IsText() {
+	if source.IsVector && target.IsText() {
 		found = newOutputCast(source, target.Base())
 	}
 	if castContext == Explicit && (source.IsInteger() && target == types.Bytea || source == types.Bytea && target.IsInteger()) {
 		return nil, sqlerror.NewUnsupported("a cast between bytea and an integer type")
+	}
+	if castContext == Explicit && (source.IsInteger() && target == types.RegConfig || source == types.RegConfig && target.IsInteger()) {
+		return nil, sqlerror.NewUnsupported("a cast between regconfig and an integer type")
 	}
 	if found.context > castContext {
 		code := pgerrcode.DatatypeMismatch
@@ -101,13 +97,6 @@ func NewCast(operand Expr, target types.Type, castContext CastContext) (Expr, er
 	return cast{convert: applyModifier}.newCall(operand, target), nil
 }
 
-// SetStartsAtZero returns array with a lower bound of 0 if startsAtZero, and otherwise of 1.
-func SetStartsAtZero(array Expr, startsAtZero bool) Expr {
-	target := array.Type()
-	target.StartsAtZero = startsAtZero
-	return cast{}.newCall(array, target)
-}
-
 func (c cast) newCall(operand Expr, target types.Type) Expr {
 	implementation := &function{name: target.String(), syntax: relabelSyntax, result: target, volatility: c.volatility, evaluate: returnArgument}
 	if c.convert != nil {
@@ -127,6 +116,9 @@ func StripRelabel(operand Expr) Expr {
 
 // assignType gives target, which has no modifier, to an operand of type Unknown.
 func assignType(operand Expr, target types.Type) (Expr, error) {
+	if target.HasIdentifier() {
+		return assignIdentifierType(operand, target)
+	}
 	switch operand := operand.(type) {
 	case *Parameter:
 		return operand.inferType(target)
@@ -150,10 +142,13 @@ func assignType(operand Expr, target types.Type) (Expr, error) {
 
 // DependsOnSession reports whether the value of a valid literal depends on the time zone or the clock.
 func DependsOnSession(literal types.Datum, target types.Type) bool {
+	if target.Base() == types.Time {
+		return datetime.IsNow(literal.Text())
+	}
 	if !target.IsArray {
 		return target.IsDateTime() && !literal.IsNull() && datetime.DependsOnSession(literal.Text(), target == types.TimestampTZ)
 	}
-	if !target.Element().IsDateTime() {
+	if !target.Element().IsDateTime() && target.Kind != types.KindTime {
 		return false
 	}
 	texts, _ := types.ParseText(types.Text.Array(), literal.Text(), nil)
@@ -187,6 +182,8 @@ func findCast(source, target types.Type) cast {
 		return newUnpaddingCast(target)
 	case source == target, source.IsText() && (target == types.Text || target == types.Varchar):
 		return cast{}
+	case (source.HasIdentifier() || target.HasIdentifier()) && !source.IsArray && !target.IsArray:
+		return findIdentifierCast(source, target)
 	case source.IsText() && target.IsText():
 		return cast{convert: newInputCast(target).convert}
 	case source == (types.Type{Kind: types.KindChar}) && target == types.Int4:
@@ -212,6 +209,8 @@ func findCast(source, target types.Type) cast {
 			break
 		}
 		return cast{context: direction, convert: newNumberConversion(source, target)}
+	case source == types.Time || target == types.Time:
+		return findTimeCast(source, target)
 	case source.IsDateTime() && target.IsDateTime():
 		return newDateTimeCast(source, target, direction)
 	case source == types.Bool && target == types.Int4, source == types.Int4 && target == types.Bool:
@@ -244,14 +243,17 @@ func convertCodeToChar(_ *Context, value types.Datum) (types.Datum, error) {
 
 // getFormatVolatility returns the volatility of the text format of t.
 func getFormatVolatility(t types.Type) volatility {
-	if t.Element().IsDateTime() || t.Kind == types.KindEnum {
+	if t.Element().IsDateTime() || t.Kind == types.KindEnum || t.HasIdentifier() || t.Kind == types.KindRegConfig {
 		return stable
 	}
 	return immutable
 }
 
 func newInputCast(target types.Type) cast {
-	parse := types.GetInputFunc(target, types.TextFormat)
+	parse, volatility := types.GetInputFunc(target, types.TextFormat), getFormatVolatility(target)
+	if target.Kind == types.KindTime {
+		volatility = stable // Only the input can read the clock.
+	}
 	return cast{Explicit, func(ctx *Context, value types.Datum) (types.Datum, error) {
 		if target.Kind == types.KindJSONB {
 			if err := ctx.reserveNormalization(value); err != nil {
@@ -259,7 +261,7 @@ func newInputCast(target types.Type) cast {
 			}
 		}
 		return parse(value.Bytes(), &ctx.Environment)
-	}, getFormatVolatility(target)}
+	}, volatility}
 }
 
 func newOutputCast(source, target types.Type) cast {
@@ -295,7 +297,7 @@ func newArrayConversion(convertElement conversion) conversion {
 				}
 			}
 		}
-		return types.NewArray(elements), nil
+		return types.NewArray(elements).WithLowerBound(array.GetLowerBound()), nil
 	}
 }
 
@@ -411,13 +413,13 @@ func findCommonType(construct string, operands []Expr) (types.Type, error) {
 		switch next := operand.Type().Base(); {
 		case common == types.Unknown:
 			common = next
-		case canCastImplicitly(next, common):
-		case canCastImplicitly(common, next):
+		case canCastImplicitly(next, common) && !areTimeAndInterval(next, common):
+		case canCastImplicitly(common, next) && !areTimeAndInterval(next, common):
 			common = next
 		default:
 			code := pgerrcode.DatatypeMismatch
-			if isUncategorized := func(t types.Type) bool { return t == types.Bytea || t == types.UUID }; common.IsArray && next.IsArray ||
-				common.Kind == types.KindEnum && next.Kind == types.KindEnum ||
+			if isUncategorized := func(t types.Type) bool { return t == types.Bytea || t == types.UUID || t.IsTextSearch() }; common.IsArray && next.IsArray ||
+				common.Kind == types.KindEnum && next.Kind == types.KindEnum || getPreferredType(common) == getPreferredType(next) ||
 				isUncategorized(common) && isUncategorized(next) {
 				code = pgerrcode.CannotCoerce // PostgreSQL has these in one category, and fails later.
 			}
@@ -430,5 +432,6 @@ func findCommonType(construct string, operands []Expr) (types.Type, error) {
 	if first := operands[0].Type(); !slices.ContainsFunc(operands, func(operand Expr) bool { return operand.Type() != first }) {
 		return first, nil
 	}
+	common.IsVector = !slices.ContainsFunc(operands, func(operand Expr) bool { return !operand.Type().IsVector && operand.Type() != types.Unknown })
 	return common, nil
 }

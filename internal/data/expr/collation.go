@@ -44,7 +44,7 @@ func capitalizeASCII(text string) string {
 
 // NewASCIICall returns a call of a function or binary operator under the collation "C", in which only
 // ASCII characters are letters. It returns nil if the collation does not affect the call.
-func (l LegacyRules) NewASCIICall(name string, operands []Expr) (Expr, error) {
+func (v Variant) NewASCIICall(name string, operands []Expr) (Expr, error) {
 	if slices.ContainsFunc(operands, func(operand Expr) bool { return !canCastImplicitly(operand.Type(), types.Text) }) {
 		return nil, nil
 	}
@@ -63,8 +63,8 @@ func (l LegacyRules) NewASCIICall(name string, operands []Expr) (Expr, error) {
 		operands[index] = collateC.newCall(operand)
 	}
 	if !like.ignoreCase {
-		return l.selectVariant(overloads[0]).newCall(operands...), nil
+		return v.selectVariant(overloads[0]).newCall(operands...), nil
 	}
 	lower := asciiOverloads["lower"][0]
-	return l.newLike(name, likeOperator{isNegated: like.isNegated}, lower.newCall(operands[0]), lower.newCall(operands[1]))
+	return v.newLike(name, likeOperator{isNegated: like.isNegated}, lower.newCall(operands[0]), lower.newCall(operands[1]))
 }

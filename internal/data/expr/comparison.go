@@ -71,7 +71,7 @@ func resolveOrdering(left, right types.Type) *ordering {
 	case left.IsText() && right.IsText():
 		common = getPaddedComparisonType(left, right)
 	case left.IsDateTime() && right.IsDateTime():
-	case left.IsNumber() && right.IsNumber() && left != types.OID && right != types.OID:
+	case left.IsNumber() && right.IsNumber() && left.Kind != types.KindOID && right.Kind != types.KindOID:
 		if common == types.Float4 {
 			common = types.Float8
 		}
@@ -116,12 +116,16 @@ func getLiteralType(other types.Type) types.Type {
 func resolveComparison(operator CompareOperator, left, right Expr) (_, _ Expr, _ *ordering, err error) {
 	operands := []Expr{left, right}
 	for index, other := range []Expr{right, left} {
+		operands[index] = convertIdentifierForText(operands[index], other.Type())
 		if operands[index].Type() == types.Unknown {
 			operands[index], err = NewCast(operands[index], getLiteralType(other.Type()), Implicit)
 			if err != nil {
 				return nil, nil, nil, err
 			}
 		}
+	}
+	if areTimeAndInterval(operands[0].Type(), operands[1].Type()) {
+		return nil, nil, nil, sqlerror.NewUnsupported("a comparison of a time with an interval").WithHint(castHint)
 	}
 	order := resolveOrdering(operands[0].Type(), operands[1].Type())
 	if order == nil || operands[0].Type().CheckKeyType() != nil {
@@ -301,4 +305,12 @@ func NewDistinctTest(left, right Expr, isNegated bool) (Expr, error) {
 			return types.NewBool(result != 0), err
 		}}
 	return negateIf(isNegated, test.newCall(left, right), nil)
+}
+
+// GetDistinctOperands returns the operands of node if it is IS DISTINCT FROM, and otherwise nil.
+func GetDistinctOperands(node Expr) []Expr {
+	if call, isCall := node.(*Call); isCall && call.function.name == distinctTestName {
+		return call.Arguments
+	}
+	return nil
 }

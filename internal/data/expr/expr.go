@@ -142,8 +142,8 @@ func AreEqualFunc(left, right Expr, areEqual func(left, right Expr) bool) bool {
 		other, ok := right.(*Constant)
 		return ok && left.Value.IsIdentical(other.Value)
 	}
-	_, isLeftLegacy := GetRule(left)
-	if _, isRightLegacy := GetRule(right); isLeftLegacy != isRightLegacy {
+	_, isLeftLegacy := getVariant(left)
+	if _, isRightLegacy := getVariant(right); isLeftLegacy != isRightLegacy {
 		return false
 	}
 	// With equal operands in both, the text of two nodes differs only if the nodes do.

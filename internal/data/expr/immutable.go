@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"maps"
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/data/types"
@@ -25,6 +26,22 @@ func IsImmutable(root Expr) bool {
 		return true
 	})
 }
+
+// MayNeedSession reports whether root may read more of its Context than the environment and the parameters, or have an effect.
+func MayNeedSession(root Expr) bool {
+	return containsNode(root, func(node Expr) bool {
+		switch node := node.(type) {
+		case *Column, *Constant, *Parameter, *ArrayConstructor, *And, *Or, *Not, *NullTest, *Like, *Coalesce, *Comparison, *RowComparison, *Quantified, *Case:
+			return false
+		case *Call:
+			_, _, isPortable := node.GetPortableID()
+			return !isPortable && !node.isImmutable() && !slices.Contains(environmentFunctions, node.function.name)
+		}
+		return true
+	})
+}
+
+var environmentFunctions = slices.AppendSeq([]string{"now", "current_timestamp", "current_date", "localtime", "to_char", "to_tsvector", "@@"}, maps.Keys(querySyntaxes))
 
 func hasTimeZone(operand Expr) bool { return operand.Type().Kind == types.KindTimestampTZ }
 

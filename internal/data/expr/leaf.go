@@ -36,6 +36,8 @@ type Constant struct {
 	DataType types.Type
 	// AssignedTypes, unless it is nil, collects the types that constructors give to a quoted literal.
 	AssignedTypes *[]types.Type
+	// Identifiers, unless it is nil, replaces that of the session if the literal names an object.
+	Identifiers types.IdentifierResolver
 }
 
 // NewConstant returns a constant. NewConstant(types.NewText(s), types.Unknown) is a quoted literal.

@@ -17,7 +17,7 @@ type Like struct {
 	predicate
 	Operand, Pattern Expr
 	IgnoreCase       bool
-	// IsLegacy makes IgnoreCase follow LegacyRules.
+	// IsLegacy makes IgnoreCase use LegacyVariant.
 	IsLegacy bool
 }
 
@@ -41,16 +41,18 @@ func resolveLikeOperands(name string, operands ...Expr) ([]Expr, error) {
 	return castAll(operands, types.Text, Implicit)
 }
 
-func (l LegacyRules) newLike(name string, operator likeOperator, operand, pattern Expr) (Expr, error) {
+func (v Variant) newLike(name string, operator likeOperator, operand, pattern Expr) (Expr, error) {
+	operand = convertIdentifierForPattern(operand, pattern)
 	operands, err := resolveLikeOperands(name, operand, pattern)
 	if err != nil {
 		return nil, err
 	}
-	like := &Like{Operand: StripRelabel(operands[0]), Pattern: operands[1], IgnoreCase: operator.ignoreCase, IsLegacy: l&legacyLike != 0}
+	like := &Like{Operand: StripRelabel(operands[0]), Pattern: operands[1], IgnoreCase: operator.ignoreCase, IsLegacy: v == LegacyVariant}
 	return negateIf(operator.isNegated, like, nil)
 }
 
-func (l LegacyRules) newQuantifiedLike(name string, operator likeOperator, isAll bool, operand, patterns Expr) (Expr, error) {
+func (v Variant) newQuantifiedLike(name string, operator likeOperator, isAll bool, operand, patterns Expr) (Expr, error) {
+	operand = convertIdentifierForPattern(operand, patterns)
 	operands, err := resolveLikeOperands(name, operand, NewConstant(types.Null, patterns.Type().Element()))
 	if err != nil {
 		return nil, err
@@ -74,7 +76,7 @@ func (l LegacyRules) newQuantifiedLike(name string, operator likeOperator, isAll
 				if err := ctx.countWork(len(values[0].Bytes())); err != nil {
 					return types.Null, err
 				}
-				isMatch, err := ctx.matchLike(values[0].Text(), pattern.Text(), operator.ignoreCase, l&legacyLike != 0)
+				isMatch, err := ctx.matchLike(values[0].Text(), pattern.Text(), operator.ignoreCase, v == LegacyVariant)
 				if err != nil {
 					return types.Null, err
 				}
@@ -84,7 +86,7 @@ func (l LegacyRules) newQuantifiedLike(name string, operator likeOperator, isAll
 			}
 			return state.result, nil
 		}}
-	test.rule, test.isLegacy = rulesByName[name], l&rulesByName[name] != 0
+	test.isLegacy = operator.ignoreCase && v == LegacyVariant
 	return test.newCall(operands[0], patterns), nil
 }
 

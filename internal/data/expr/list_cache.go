@@ -49,7 +49,8 @@ type executionCache struct {
 	isCaching     bool
 	lists         []*sortedList
 	// folded is scratch space for ILIKE.
-	folded []byte
+	folded    []byte
+	lastQuery *parsedQuery
 }
 
 // isSetTest reports whether q is IN or NOT IN with an array that is the same for all rows.

@@ -26,6 +26,22 @@ type Memory interface {
 	ReserveTotal(totalBytes int) error
 }
 
+// rowLimiter is a Memory that also limits each single row or value.
+type rowLimiter interface {
+	CheckRowSize(byteCount int) error
+}
+
+// CheckRowSize returns SQLSTATE 53200 if a row or a value of byteCount cannot fit the statement's budget.
+func (c *Context) CheckRowSize(byteCount int) error {
+	if byteCount < MinCountedBytes {
+		return nil
+	}
+	if limiter, hasLimit := c.Memory.(rowLimiter); hasLimit {
+		return limiter.CheckRowSize(byteCount)
+	}
+	return nil
+}
+
 // fixedMemory is a limit in bytes.
 type fixedMemory int64
 
@@ -134,7 +150,7 @@ func (c *Context) reserveNormalization(texts ...types.Datum) error {
 
 // reserveValue precedes or accompanies the building of a value.
 func (c *Context) reserveValue(byteCount int64) error {
-	if err := checkSize(byteCount, maxValueBytes); err != nil {
+	if err := cmp.Or(checkSize(byteCount, maxValueBytes), c.CheckRowSize(int(byteCount))); err != nil {
 		return err
 	}
 	return c.Reserve(int(byteCount))

@@ -10,7 +10,7 @@ import (
 
 // newPolymorphicCall builds a call of a function that takes arguments of any type. It returns nil
 // if no such function has the name and the argument count.
-func (l LegacyRules) newPolymorphicCall(name string, operands []Expr) (Expr, error) {
+func (v Variant) newPolymorphicCall(name string, operands []Expr) (Expr, error) {
 	if len(operands) == 0 {
 		return nil, nil
 	}
@@ -23,10 +23,12 @@ func (l LegacyRules) newPolymorphicCall(name string, operands []Expr) (Expr, err
 		return newExtremum("GREATEST", 1, operands)
 	case name == "least":
 		return newExtremum("LEAST", -1, operands)
+	case (name == "quote_literal" || name == "quote_nullable") && len(operands) == 1:
+		return newQuoteCall(name, operands[0])
 	case name == "concat":
 		return newConcat(name, append([]Expr{NewConstant(types.NewText(""), types.Text)}, operands...))
 	case name == "concat_ws" && len(operands) > 1 && canCastImplicitly(operands[0].Type(), types.Text):
-		if l&legacySeparator != 0 {
+		if v == LegacyVariant {
 			return newConcat(name, operands)
 		}
 		separator, err := NewCast(operands[0], types.Text, Implicit)

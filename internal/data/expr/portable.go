@@ -14,8 +14,8 @@ import (
 // than its operands, and none reads more of the Context than its time zone. The first stands for any cast.
 var portableFunctions = strings.Fields(`:: + - * / % abs round floor ceil date_trunc date_part extract lower upper length starts_with ~ ~* !~ !~*`)
 
-// revisedIDOffset is added to the ID of a function that does not follow its LegacyRules.
-const revisedIDOffset = 128
+// currentVariantIDOffset is added to the ID of a function with variants that has CurrentVariant.
+const currentVariantIDOffset = 128
 
 // GetPortableID returns the number from which NewPortableCall rebuilds c in another process, if it can.
 func (c *Call) GetPortableID() (id int, readsTimeZone, ok bool) {
@@ -27,20 +27,21 @@ func (c *Call) GetPortableID() (id int, readsTimeZone, ok bool) {
 		// A cast from text can read the clock, and a modifier is not part of a type's OID.
 		source := c.Arguments[0].Type().Element()
 		isPlain := f.syntax == relabelSyntax || source.IsInteger() || source == types.UUID || !source.IsText() && !f.result.Element().IsText()
+		isPlain = isPlain && !source.HasIdentifier() && !f.result.HasIdentifier()
 		return 0, f.volatility == stable, isPlain && f.name == f.result.Base().String()
 	}
 	id = slices.Index(portableFunctions, f.name)
 	if id > 0 && f.legacyVariant != nil {
-		id += revisedIDOffset
+		id += currentVariantIDOffset
 	}
 	return id, f.volatility == stable, id > 0 && len(c.Arguments) <= 2
 }
 
 // NewPortableCall returns the call with id from GetPortableID. result is the target of a cast.
 func NewPortableCall(id int, result types.Type, operands []Expr) (Expr, error) {
-	rules := AllLegacyRules
-	if id >= revisedIDOffset {
-		id, rules = id-revisedIDOffset, NoLegacyRules
+	variant := LegacyVariant
+	if id >= currentVariantIDOffset {
+		id, variant = id-currentVariantIDOffset, CurrentVariant
 	}
 	switch {
 	case uint(id) >= uint(len(portableFunctions)) || len(operands) == 0:
@@ -53,5 +54,5 @@ func NewPortableCall(id int, result types.Type, operands []Expr) (Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	return rules.selectVariant(overload).newSupportedCall(operands)
+	return variant.selectVariant(overload).newSupportedCall(operands)
 }

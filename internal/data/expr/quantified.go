@@ -23,11 +23,11 @@ type Quantified struct {
 // NewQuantified returns left operator ANY (array), or ALL (array). operator is the name of a
 // comparison or LIKE operator.
 func NewQuantified(operator string, isAll bool, left, array Expr) (Expr, error) {
-	return NoLegacyRules.NewQuantified(operator, isAll, left, array)
+	return CurrentVariant.NewQuantified(operator, isAll, left, array)
 }
 
-// NewQuantified is the package's NewQuantified under the rules l.
-func (l LegacyRules) NewQuantified(operator string, isAll bool, left, array Expr) (Expr, error) {
+// NewQuantified is the package's NewQuantified with the variant v.
+func (v Variant) NewQuantified(operator string, isAll bool, left, array Expr) (Expr, error) {
 	compareOperator, isComparison := ParseCompareOperator(operator)
 	likeOperator, isLike := likeOperators[operator]
 	if !isComparison && !isLike {
@@ -43,8 +43,9 @@ func (l LegacyRules) NewQuantified(operator string, isAll bool, left, array Expr
 	if !array.Type().IsArray {
 		return nil, sqlerror.New(pgerrcode.WrongObjectType, "op ANY/ALL (array) requires array on right side")
 	}
+	array = convertIdentifierForText(array, left.Type())
 	if isLike {
-		return l.newQuantifiedLike(operator, likeOperator, isAll, left, array)
+		return v.newQuantifiedLike(operator, likeOperator, isAll, left, array)
 	}
 	left, _, order, err := resolveComparison(compareOperator, left, NewConstant(types.Null, array.Type().Element()))
 	if err != nil {

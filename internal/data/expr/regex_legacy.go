@@ -20,7 +20,7 @@ var (
 	escapeOrElementPattern = regexp.MustCompile(`(?s)\\.|` + collatingElement)
 )
 
-// translateLegacyPattern returns the Go pattern with the meaning that LegacyRules give to pattern.
+// translateLegacyPattern returns the Go pattern with the meaning that LegacyVariant gives to pattern.
 func (p patternSyntax) translateLegacyPattern(ctx *Context, pattern string) (string, error) {
 	pattern, err := rewriteLiteralForms(pattern)
 	if err != nil {

@@ -49,13 +49,13 @@ func TestLegacyPatternsStayValid(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		pattern := strings.Join(rapid.SliceOfN(rapid.SampledFrom(parts), 1, 7).Draw(t, "pattern"), "")
 		syntax := patternSyntax{isASCII: rapid.Bool().Draw(t, "isASCII"), ignoresCase: rapid.Bool().Draw(t, "ignoresCase")}
-		revised, revisedError := syntax.compilePattern(&Context{}, pattern)
+		current, currentError := syntax.compilePattern(&Context{}, pattern)
 		syntax.isLegacy = true
 		if legacy, err := syntax.compilePattern(&Context{}, pattern); err == nil && legacy.err == nil {
-			require.NoError(t, revisedError)
-			require.NoError(t, revised.err)
+			require.NoError(t, currentError)
+			require.NoError(t, current.err)
 			for text := range strings.FieldsSeq(`s S k 1 - _ . ] [ : \ { ss s] a]] 1:]`) {
-				require.Equal(t, legacy.MatchString(text), revised.MatchString(text), text)
+				require.Equal(t, legacy.MatchString(text), current.MatchString(text), text)
 			}
 		}
 	})

@@ -130,8 +130,12 @@ func decodeAtom(atom string) (rune, error) {
 // appendRange appends the characters from low to high, and their cases. As in PostgreSQL, a character
 // outside a range matches only its upper and lower case, which for a title-case letter excludes itself.
 func (p patternSyntax) appendRange(members []byte, low, high rune, isRange bool) []byte {
+	toLower, toUpper := convertToLower, convertToUpper
+	if p.isASCII {
+		toLower, toUpper = restrictToASCII(toLower), restrictToASCII(toUpper)
+	}
 	if p.ignoresCase && !isRange {
-		return fmt.Appendf(members, `\x{%x}\x{%x}`, convertToLower(low), convertToUpper(low))
+		return fmt.Appendf(members, `\x{%x}\x{%x}`, toLower(low), toUpper(low))
 	}
 	members = fmt.Appendf(members, `\x{%x}-\x{%x}`, low, high)
 	if !p.ignoresCase {
@@ -139,7 +143,7 @@ func (p patternSyntax) appendRange(members []byte, low, high rune, isRange bool)
 	}
 	for _, cased := range slices.Concat(unicode.CaseRanges, addedCasePairs) {
 		for character := max(low, rune(cased.Lo)); character <= min(high, rune(cased.Hi)); character++ {
-			for _, variant := range [...]rune{convertToLower(character), convertToUpper(character)} {
+			for _, variant := range [...]rune{toLower(character), toUpper(character)} {
 				if variant < low || variant > high {
 					members = utf8.AppendRune(members, variant)
 				}

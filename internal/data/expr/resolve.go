@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"unicode"
@@ -23,10 +24,14 @@ var builtins = func() registry {
 	result.addTextFunctions()
 	result.addRegexOperators(false)
 	result.addByteaFunctions()
+	result.addHashFunctions()
 	result.addDateTimeOperators()
 	result.addDateTimeFunctions()
+	result.addTimeFunctions()
 	result.addSessionFunctions()
+	result.addLSNFunctions()
 	result.addFormattingFunctions()
+	result.addTextSearchFunctions()
 	return result
 }()
 
@@ -56,24 +61,26 @@ func (r registry) addFunction(names string, template function) {
 }
 
 // unsupportedFunctions are widely used in PostgreSQL. They get 0A000, where a misspelled name gets 42883.
-var unsupportedFunctions = strings.Fields(`to_date to_number format generate_series unnest
+var unsupportedFunctions = strings.Fields(`to_date to_number generate_series unnest
 	regexp_replace regexp_match regexp_matches regexp_like regexp_split_to_array translate overlay
-	similar_to_escape quote_literal quote_nullable to_hex
-	to_tsvector to_tsquery sin cos tan cbrt
-	justify_days justify_hours justify_interval make_timestamptz make_time overlaps pg_typeof
-	txid_current`)
+	similar_to_escape to_hex
+	ts_headline ts_rewrite ts_delete ts_filter ts_stat ts_debug ts_lexize ts_parse tsquery_phrase querytree array_to_tsvector
+	json_to_tsvector jsonb_to_tsvector get_current_ts_config
+	sin cos tan cbrt
+	justify_days justify_hours justify_interval make_timestamptz overlaps pg_typeof
+	pg_current_snapshot pg_logical_slot_get_changes pg_logical_slot_peek_changes pg_logical_emit_message pg_create_physical_replication_slot`)
 
 // NewFunction resolves a scalar function by its lower-case name without schema. That includes
 // coalesce, nullif, greatest and least, the names that the parser gives to special syntax (extract,
 // timezone, btrim, position, like_escape), and current_date, current_timestamp, localtimestamp,
 // current_user, session_user, current_catalog and current_schema.
 func NewFunction(name string, arguments []Expr) (Expr, error) {
-	return NoLegacyRules.NewFunction(name, arguments)
+	return CurrentVariant.NewFunction(name, arguments)
 }
 
-// NewFunction is the package's NewFunction under the rules l.
-func (l LegacyRules) NewFunction(name string, arguments []Expr) (Expr, error) {
-	if call, err := l.newPolymorphicCall(name, arguments); call != nil || err != nil {
+// NewFunction is the package's NewFunction with the variant v.
+func (v Variant) NewFunction(name string, arguments []Expr) (Expr, error) {
+	if call, err := v.newPolymorphicCall(name, arguments); call != nil || err != nil {
 		return call, err
 	}
 	if target, err := types.LookupName(name, nil); err == nil && len(arguments) == 1 {
@@ -89,7 +96,7 @@ func (l LegacyRules) NewFunction(name string, arguments []Expr) (Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	return l.selectVariant(overload).newSupportedCall(arguments)
+	return v.selectVariant(overload).newSupportedCall(arguments)
 }
 
 func (f *function) newSupportedCall(operands []Expr) (Expr, error) {
@@ -115,11 +122,11 @@ func resolveFunction(name string, overloads []*function, operands []Expr) (*func
 // NewOperator resolves an operator by name: comparisons, arithmetic, ||, and ~~, ~~*, !~~ and !~~*
 // for LIKE. left is nil for a prefix operator.
 func NewOperator(name string, left, right Expr) (Expr, error) {
-	return NoLegacyRules.NewOperator(name, left, right)
+	return CurrentVariant.NewOperator(name, left, right)
 }
 
-// NewOperator is the package's NewOperator under the rules l.
-func (l LegacyRules) NewOperator(name string, left, right Expr) (Expr, error) {
+// NewOperator is the package's NewOperator with the variant v.
+func (v Variant) NewOperator(name string, left, right Expr) (Expr, error) {
 	operands := []Expr{right}
 	if left != nil {
 		operands = []Expr{left, right}
@@ -127,12 +134,15 @@ func (l LegacyRules) NewOperator(name string, left, right Expr) (Expr, error) {
 			return NewComparison(operator, left, right)
 		}
 		if operator, ok := likeOperators[name]; ok {
-			return l.newLike(name, operator, left, right)
+			return v.newLike(name, operator, left, right)
 		}
 		if slices.Contains(regexOperators, name) {
 			operands[0] = keepPadding(left)
 		}
 		if call, err := newJSONOperator(name, operands); call != nil || err != nil {
+			return call, err
+		}
+		if call, err := textSearchOperators.newTypedOperator(name, operands, hasTextSearchType); call != nil || err != nil {
 			return call, err
 		}
 		if call, err := newPolymorphicOperator(name, left, right); call != nil || err != nil {
@@ -153,7 +163,23 @@ func (l LegacyRules) NewOperator(name string, left, right Expr) (Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	return l.selectVariant(candidates[0]).newSupportedCall(operands)
+	return v.selectVariant(candidates[0]).newSupportedCall(operands)
+}
+
+// newTypedOperator returns nil unless an operand satisfies hasOwnType, and one operator of r applies.
+func (r registry) newTypedOperator(name string, operands []Expr, hasOwnType func(Expr) bool) (Expr, error) {
+	if !slices.ContainsFunc(operands, hasOwnType) {
+		return nil, nil
+	}
+	candidates := selectOperators(r[name], getTypes(operands))
+	if len(candidates) != 1 {
+		return nil, nil
+	}
+	operands, err := candidates[0].convertOperands(operands)
+	if err != nil {
+		return nil, err
+	}
+	return candidates[0].newCall(operands...), nil
 }
 
 func (f *function) convertOperands(operands []Expr) ([]Expr, error) {
@@ -189,14 +215,14 @@ func selectOverloads(overloads []*function, actual []types.Type) []*function {
 	candidates := slices.DeleteFunc(slices.Clone(overloads), func(overload *function) bool {
 		return !slices.EqualFunc(actual, overload.parameters, canCastImplicitly)
 	})
-	// keepBest keeps the candidates with the most positions that satisfy isGood.
-	keepBest := func(isGood func(actual, parameter types.Type) bool) {
+	// keepBest keeps the candidates with the most positions that satisfy isPreferred.
+	keepBest := func(isPreferred func(actual, parameter types.Type) bool) {
 		var best []*function
 		bestScore := 0
 		for _, candidate := range candidates {
 			score := 0
 			for index, parameter := range candidate.parameters {
-				if isGood(actual[index], parameter) {
+				if isPreferred(actual[index], parameter) {
 					score++
 				}
 			}
@@ -218,12 +244,27 @@ func selectOverloads(overloads []*function, actual []types.Type) []*function {
 		if actual[index] == types.Unknown && slices.ContainsFunc(candidates, func(candidate *function) bool {
 			return getPreferredType(candidate.parameters[index]) != getPreferredType(candidates[0].parameters[index])
 		}) {
-			return candidates
+			return selectByKnownType(candidates, actual)
 		}
 	}
 	keepBest(func(actual, parameter types.Type) bool {
 		return actual == types.Unknown && parameter == getPreferredType(parameter)
 	})
+	return candidates
+}
+
+// selectByKnownType returns the one of candidates that accepts the known operand of two in both positions, or else all.
+func selectByKnownType(candidates []*function, actual []types.Type) []*function {
+	if len(actual) != 2 {
+		return candidates
+	}
+	known := cmp.Or(actual...)
+	accepting := slices.DeleteFunc(slices.Clone(candidates), func(candidate *function) bool {
+		return !slices.EqualFunc([]types.Type{known, known}, candidate.parameters, canCastImplicitly)
+	})
+	if len(accepting) == 1 {
+		return accepting
+	}
 	return candidates
 }
 
@@ -234,7 +275,7 @@ func getPreferredType(t types.Type) types.Type {
 		return types.Float8
 	case t.IsText():
 		return types.Text
-	case t.IsDateTime():
+	case t.IsDateTime() || t == types.Time:
 		return types.TimestampTZ
 	}
 	return t

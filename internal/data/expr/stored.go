@@ -20,9 +20,9 @@ type Stored struct {
 	Name string `json:"name,omitempty"`
 	// Flag is IsNegated, IgnoreCase or IsAll, or says that a Case has an Operand.
 	Flag bool `json:"flag,omitempty"`
-	// IsRevised marks a node that does not follow its LegacyRules, or a call from RefuseHostZone.
-	IsRevised bool `json:"revised,omitempty"`
-	// RefusesHostZone marks a call from RefuseHostZone that follows its LegacyRules.
+	// HasCurrentVariant marks a node with variants that has CurrentVariant, or a call from RefuseHostZone.
+	HasCurrentVariant bool `json:"revised,omitempty"`
+	// RefusesHostZone marks a call from RefuseHostZone that has LegacyVariant.
 	RefusesHostZone bool `json:"refuses_host_zone,omitempty"`
 	// Position is that of a column, whose type the table gives.
 	Position int `json:"position,omitempty"`
@@ -96,10 +96,10 @@ func Encode(node Expr) (stored Stored) {
 		stored = Stored{Kind: "quantified", Name: node.Operator.String(), Flag: node.IsAll}
 	case *Call:
 		stored = node.function.encode()
-		stored.IsRevised = node.function.refusesHostZone
+		stored.HasCurrentVariant = node.function.refusesHostZone
 	}
-	if rule, isLegacy := GetRule(node); rule != 0 {
-		stored.IsRevised, stored.RefusesHostZone = !isLegacy, isLegacy && stored.IsRevised
+	if hasVariants, isLegacy := getVariant(node); hasVariants {
+		stored.HasCurrentVariant, stored.RefusesHostZone = !isLegacy, isLegacy && stored.HasCurrentVariant
 	}
 	for _, operand := range node.Operands() {
 		stored.Operands = append(stored.Operands, Encode(operand))
@@ -153,8 +153,8 @@ func (s Stored) Build(columnTypes []types.Type) (_ Expr, err error) {
 	case s.Kind == "cast" && len(operands) == 1:
 		return NewCast(operands[0], dataType, Explicit)
 	case s.Kind == "function":
-		call, err := s.getRules().buildStoredFunction(s.Name, operands)
-		if s.IsRevised || s.RefusesHostZone {
+		call, err := s.getVariant().buildStoredFunction(s.Name, operands)
+		if s.HasCurrentVariant || s.RefusesHostZone {
 			call = refuseHostZoneInCall(call)
 		}
 		return call, err
@@ -162,11 +162,11 @@ func (s Stored) Build(columnTypes []types.Type) (_ Expr, err error) {
 	return s.buildOperation(operands)
 }
 
-func (s Stored) getRules() LegacyRules {
-	if s.IsRevised {
-		return NoLegacyRules
+func (s Stored) getVariant() Variant {
+	if s.HasCurrentVariant {
+		return CurrentVariant
 	}
-	return AllLegacyRules
+	return LegacyVariant
 }
 
 func (s Stored) buildOperation(operands []Expr) (Expr, error) {
@@ -180,7 +180,7 @@ func (s Stored) buildOperation(operands []Expr) (Expr, error) {
 	case s.Kind == "null test" && count == 1:
 		return NewNullTest(operands[0], s.Flag)
 	case s.Kind == "like" && count == 2:
-		return &Like{Operand: operands[0], Pattern: operands[1], IgnoreCase: s.Flag, IsLegacy: !s.IsRevised}, nil
+		return &Like{Operand: operands[0], Pattern: operands[1], IgnoreCase: s.Flag, IsLegacy: !s.HasCurrentVariant}, nil
 	case s.Kind == "case" && count > 2:
 		var operand Expr
 		if s.Flag {
@@ -199,13 +199,13 @@ func (s Stored) buildOperation(operands []Expr) (Expr, error) {
 	case s.Kind == "operator" && count == 2 && s.Name == distinctTestName:
 		return NewDistinctTest(operands[0], operands[1], false)
 	case s.Kind == "operator" && count == 2:
-		rules := s.getRules()
-		return rules.buildCollatedCall(s.Name, operands, func() (Expr, error) { return rules.NewOperator(s.Name, operands[0], operands[1]) })
+		variant := s.getVariant()
+		return variant.buildCollatedCall(s.Name, operands, func() (Expr, error) { return variant.NewOperator(s.Name, operands[0], operands[1]) })
 	}
 	return nil, fmt.Errorf("stored expression has an invalid node %q with %d operands", s.Kind, len(operands))
 }
 
-func (l LegacyRules) buildStoredFunction(name string, operands []Expr) (Expr, error) {
+func (v Variant) buildStoredFunction(name string, operands []Expr) (Expr, error) {
 	switch {
 	case unaryConversions[name] != nil && len(operands) == 1:
 		return unaryConversions[name].newCall(operands...), nil
@@ -214,14 +214,14 @@ func (l LegacyRules) buildStoredFunction(name string, operands []Expr) (Expr, er
 	case name == sliceName && len(operands) == 3:
 		return NewSlice(operands[0], operands[1], operands[2])
 	}
-	return l.buildCollatedCall(name, operands, func() (Expr, error) { return l.NewFunction(strings.ToLower(name), operands) })
+	return v.buildCollatedCall(name, operands, func() (Expr, error) { return v.NewFunction(strings.ToLower(name), operands) })
 }
 
 // buildCollatedCall calls buildDefault unless an operand has the mark of NewASCIICall.
-func (l LegacyRules) buildCollatedCall(name string, operands []Expr, buildDefault func() (Expr, error)) (Expr, error) {
+func (v Variant) buildCollatedCall(name string, operands []Expr, buildDefault func() (Expr, error)) (Expr, error) {
 	for _, operand := range operands {
 		if call, isCall := operand.(*Call); isCall && call.function == collateC && asciiOverloads[name] != nil {
-			return l.selectVariant(asciiOverloads[name][0]).newCall(operands...), nil
+			return v.selectVariant(asciiOverloads[name][0]).newCall(operands...), nil
 		}
 	}
 	return buildDefault()

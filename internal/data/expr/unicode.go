@@ -13,7 +13,7 @@ import (
 )
 
 // Text functions follow Unicode 16, as PostgreSQL 18 does. Go's tables have Unicode 15, so these are the additions.
-// Indexes store results of these functions, so a change of the version needs new LegacyRules.
+// Indexes store results of these functions, so a change of the version needs a new Variant.
 const (
 	addedAlphabetic = `\x{363}-\x{36f}\x{897}\x{1c89}-\x{1c8a}\x{1dd3}-\x{1de6}\x{a7cb}-\x{a7cd}\x{a7da}-\x{a7dc}` +
 		`\x{105c0}-\x{105f3}\x{10d4a}-\x{10d65}\x{10d69}\x{10d6f}-\x{10d85}\x{10ec2}-\x{10ec4}\x{10efc}` +
@@ -47,6 +47,10 @@ var addedCasePairs = unicode.SpecialCase{
 }
 
 var alternatingCases = [...]rune{unicode.UpperLower, unicode.UpperLower, unicode.UpperLower}
+
+func isInAddedCasePair(character rune) bool {
+	return slices.ContainsFunc(addedCasePairs, func(pair unicode.CaseRange) bool { return rune(pair.Lo) <= character && character <= rune(pair.Hi) })
+}
 
 func convertToLower(character rune) rune {
 	if character < utf8.RuneSelf {
@@ -86,7 +90,7 @@ var unicodeClasses = sync.OnceValue(func() map[string]string {
 	return classes
 })
 
-// legacyClasses is unicodeClasses under LegacyRules.
+// legacyClasses is unicodeClasses of LegacyVariant.
 var legacyClasses = sync.OnceValue(func() map[string]string { return listClasses("", "") })
 
 func listClasses(moreAlphabetic, morePunctuation string) map[string]string {

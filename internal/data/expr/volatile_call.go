@@ -15,3 +15,14 @@ func NewVolatileCall(name string, result types.Type, parameters []types.Type, op
 	}
 	return overload.newCall(operands...), nil
 }
+
+// NewVolatileListCall is NewVolatileCall for any number of arguments, which may be NULL.
+func NewVolatileListCall(name string, result types.Type, parameters []types.Type, operands []Expr, evaluate func(*Context, []types.Datum) (types.Datum, error)) (Expr, error) {
+	overload, operands, err := resolveFunction(name, []*function{{
+		name: name, parameters: parameters, result: result, volatility: volatile, acceptsNull: true, evaluateList: evaluate,
+	}}, operands)
+	if err != nil {
+		return nil, err
+	}
+	return overload.newCall(operands...), nil
+}

@@ -66,6 +66,18 @@ func NewSameZoneTest(left, right Expr) Expr {
 		}}).newCall(name)
 }
 
+// MayUseHostZone reports whether root can read the zone localtime, as only an index of release 0.2 does.
+func MayUseHostZone(root Expr) bool {
+	return containsNode(root, func(node Expr) bool {
+		call, isCall := node.(*Call)
+		if !isCall || call.getZoneName() == nil || call.function.refusesHostZone {
+			return false
+		}
+		name, isConstant := call.getZoneName().(*Constant)
+		return !isConstant || datetime.IsHostZone(name.Value.Text())
+	})
+}
+
 // RefuseHostZone returns a copy of root that fails if it computes the zone name localtime, with which each machine
 // would compute its own index keys.
 func RefuseHostZone(root Expr) Expr {

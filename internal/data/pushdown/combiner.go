@@ -40,6 +40,8 @@ type Combiner struct {
 	// combinedCount is the number of entries that were added to groups. Once isStopped is set, no more are.
 	combinedCount int
 	isStopped     bool
+	// err is a failure of an accumulator within a block, which VisitPartials returns.
+	err error
 }
 
 type group struct {
@@ -60,7 +62,7 @@ func (c *Combiner) Reset(evaluator *Evaluator) {
 		c.top = topKeys{}
 		c.groups, c.counts = c.groups[:0], c.counts[:0]
 		c.firstOpenGroup = 0
-		c.combinedCount, c.isStopped = 0, false
+		c.combinedCount, c.isStopped, c.err = 0, false, nil
 		c.aggregation = nil
 	}
 	if evaluator.current != nil {
@@ -110,14 +112,10 @@ func (c *Combiner) Combine(key, value []byte, reserve func(byteCount int) bool) 
 		current.stateIndex = c.addStates()
 	}
 	for i, call := range a.Calls {
-		index := current.stateIndex*len(a.Calls) + i
 		if call.Argument == nil {
-			c.counts[index]++
-		} else if argument := a.values[i]; !argument.IsNull() {
-			c.counts[index]++
-			if err := a.states.Add(current.stateIndex, i, argument); err != nil {
-				return false, err
-			}
+			c.counts[current.stateIndex*len(a.Calls)+i]++
+		} else if err := c.addValue(current.stateIndex, i, a.values[i]); err != nil {
+			return false, err
 		}
 	}
 	c.combinedCount++
@@ -127,6 +125,14 @@ func (c *Combiner) Combine(key, value []byte, reserve func(byteCount int) bool) 
 		c.firstOpenGroup = len(c.groups)
 	}
 	return true, nil
+}
+
+func (c *Combiner) addValue(stateIndex, callIndex int, value types.Datum) error {
+	if value.IsNull() {
+		return nil
+	}
+	c.counts[stateIndex*len(c.aggregation.Calls)+callIndex]++
+	return c.aggregation.states.Add(stateIndex, callIndex, value)
 }
 
 // evaluateArguments reports whether all arguments can be added to a partial result.
@@ -182,5 +188,5 @@ func (c *Combiner) VisitPartials(visit func(offset int, partial []byte)) error {
 		}
 		visit(current.offset, c.scratch)
 	}
-	return nil
+	return c.err
 }

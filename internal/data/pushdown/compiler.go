@@ -31,20 +31,22 @@ const (
 	// maxDepth bounds the nesting of an expression, and so the store's recursion.
 	maxDepth        = 64
 	portableIDCount = 256
-	// revisedIgnoreCase is the argument of opcodeLike for an ILIKE that does not follow expr.LegacyRules.
-	revisedIgnoreCase = 2
+	// currentVariantIgnoreCase is the argument of opcodeLike for an ILIKE that has expr.CurrentVariant.
+	currentVariantIgnoreCase = 2
 )
 
 // CanPush reports whether the store can evaluate the condition on entries whose columns are
 // decoded into slots. It cannot if condition reads another slot or can fail.
 func CanPush(condition expr.Expr, slots []encoding.ColumnSlot) bool {
 	// One level is left for the conjunction that joins pushed conditions.
-	return (&compiler{available: slots}).compileNode(condition, 1)
+	c := compiler{available: slots}
+	return c.compileNode(condition, 1) && c.versions.areKnownToStores()
 }
 
 // CanAttempt is CanPush for a Prefilter or an expression of an Aggregation, which may fail.
 func CanAttempt(value expr.Expr, slots []encoding.ColumnSlot) bool {
-	return (&compiler{available: slots, mayFail: true}).compileNode(value, 2)
+	c := compiler{available: slots, mayFail: true}
+	return c.compileNode(value, 2) && c.versions.areKnownToStores()
 }
 
 // compiler serializes expressions, and numbers the columns that they read from zero.
@@ -54,7 +56,8 @@ type compiler struct {
 	operands  []operand
 	nodes     []byte
 	// mayFail admits calls. The store then sends an entry for which one fails, and the gateway reports the error.
-	mayFail bool
+	mayFail  bool
+	versions typeVersions
 }
 
 // compileNode appends node, and reports whether the store can evaluate it.
@@ -74,7 +77,7 @@ func (c *compiler) compileNode(node expr.Expr, depth int) bool {
 		defer func() { c.mayFail = false }()
 	case *expr.Call:
 		id, readsTimeZone, isPortable := node.GetPortableID()
-		opcode, argument = opcodeCall, id+int(node.Type().OID())*portableIDCount
+		opcode, argument = opcodeCall, id+c.versions.encodeType(node.Type(), false)*portableIDCount
 		ok = isPortable && c.mayFail
 		if readsTimeZone {
 			depth++
@@ -130,7 +133,7 @@ func (c *compiler) compileComparand(node expr.Expr, otherType types.Type, depth 
 }
 
 func (c *compiler) compileOperand(value operand, dataType types.Type) bool {
-	c.nodes = appendIntegers(c.nodes, opcodeOperand, len(c.operands), int(dataType.GetPhysicalType().OID()))
+	c.nodes = appendIntegers(c.nodes, opcodeOperand, len(c.operands), c.versions.encodeType(dataType, false))
 	c.operands = append(c.operands, value)
 	return !expr.HasColumn(value.expression) && !expr.IsVolatile(value.expression)
 }
@@ -146,7 +149,7 @@ func (c *compiler) compileColumn(column *expr.Column) bool {
 		slot = len(c.used)
 		c.used = append(c.used, encoding.ColumnSlot{Column: position, Slot: slot})
 	}
-	c.nodes = appendIntegers(c.nodes, opcodeColumn, slot, int(column.Type().GetPhysicalType().OID()))
+	c.nodes = appendIntegers(c.nodes, opcodeColumn, slot, c.versions.encodeType(column.Type(), true))
 	return true
 }
 
@@ -162,7 +165,7 @@ func describeNode(node expr.Expr) (opcode, argument int, ok bool) {
 		return opcodeNullTest, int(types.NewBool(node.IsNegated).Int()), true
 	case *expr.Like:
 		if node.IgnoreCase && !node.IsLegacy {
-			return opcodeLike, revisedIgnoreCase, true
+			return opcodeLike, currentVariantIgnoreCase, true
 		}
 		return opcodeLike, int(types.NewBool(node.IgnoreCase).Int()), true
 	case *expr.Case:

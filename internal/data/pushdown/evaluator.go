@@ -8,7 +8,6 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/expr"
-	"ordex.invalid/ordex.git/internal/data/segment"
 	"ordex.invalid/ordex.git/internal/data/types"
 )
 
@@ -27,8 +26,7 @@ type compiledTemplate struct {
 	aggregation   *compiledAggregation
 	sampleLevel   int
 	// skippedFields is the complement of the decoders' field masks.
-	skippedFields   uint64
-	fieldConditions []segment.FieldCondition
+	skippedFields uint64
 }
 
 // Evaluator runs programs and caches their compiled templates. The zero value is ready, and
@@ -38,11 +36,12 @@ type Evaluator struct {
 	Interrupter  expr.Interrupter
 	interruption error
 	// current is nil for the empty program.
-	current     *compiledTemplate
-	cache       map[string]*compiledTemplate
-	cachedBytes int
-	context     expr.Context
-	scratch     []byte
+	current      *compiledTemplate
+	cache        map[string]*compiledTemplate
+	cachedBytes  int
+	context      expr.Context
+	scratch      []byte
+	blockProgram *BlockProgram
 }
 
 // Load selects program, which must stay unchanged until the next Load. An empty program passes
@@ -60,7 +59,6 @@ func (e *Evaluator) Load(program []byte) error {
 		if err != nil {
 			return err
 		}
-		template.fieldConditions = e.buildFieldConditions(template)
 		e.cachedBytes += len(template.source)
 		if e.cache == nil || e.cachedBytes > maxCachedBytes {
 			e.cache, e.cachedBytes = map[string]*compiledTemplate{}, len(template.source)

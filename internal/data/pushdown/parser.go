@@ -83,7 +83,7 @@ func buildNode(opcode int64, argument int, children []expr.Expr) (expr.Expr, err
 	case opcode == opcodeNullTest && len(children) == 1:
 		return expr.NewNullTest(children[0], argument != 0)
 	case opcode == opcodeLike && len(children) == 2:
-		return &expr.Like{Operand: children[0], Pattern: children[1], IgnoreCase: argument != 0, IsLegacy: argument != revisedIgnoreCase}, nil
+		return &expr.Like{Operand: children[0], Pattern: children[1], IgnoreCase: argument != 0, IsLegacy: argument != currentVariantIgnoreCase}, nil
 	case opcode == opcodeCase && len(children)%2 == 1:
 		return expr.NewCase(nil, children[:half], children[half:2*half], children[2*half])
 	case opcode == opcodeCoalesce:

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/types"
 )
 
 const (
@@ -20,17 +21,29 @@ type topKeys struct {
 	threshold string
 }
 
+func (t *topKeys) excludesKey(key []byte) bool {
+	return t.threshold != "" && string(key) >= t.threshold
+}
+
+// tryAppendSortKey appends the value of Order[index] to c.key, unless it is too long.
+func (c *Combiner) tryAppendSortKey(index int, value types.Datum) bool {
+	if len(value.Bytes()) > maxSortKeyBytes {
+		return false
+	}
+	key := &c.aggregation.Order[index]
+	c.key = encoding.KeyColumn{Type: key.Value.Type(), IsDescending: key.Descending, NullsFirst: key.NullsFirst}.Append(c.key, value)
+	return true
+}
+
 // isBeyondTop reports whether the entry in a.row follows Count earlier entries in the order.
 func (c *Combiner) isBeyondTop() bool {
 	a, top := c.aggregation, &c.top
-	for _, key := range a.Order {
-		value, err := key.Value.Eval(c.context, a.row)
-		if err != nil || len(value.Bytes()) > maxSortKeyBytes {
+	for index, key := range a.Order {
+		if value, err := key.Value.Eval(c.context, a.row); err != nil || !c.tryAppendSortKey(index, value) {
 			return false
 		}
-		c.key = encoding.KeyColumn{Type: key.Value.Type(), IsDescending: key.Descending, NullsFirst: key.NullsFirst}.Append(c.key, value)
 	}
-	if top.threshold != "" && string(c.key) >= top.threshold {
+	if top.excludesKey(c.key) {
 		return true
 	}
 	limit, err := a.Count.Eval(c.context, a.row)

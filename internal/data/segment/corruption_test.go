@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"ordex.invalid/ordex.git/internal/data/types"
 )
 
 func TestEveryBitFlipIsDetected(t *testing.T) {
@@ -92,8 +90,12 @@ func readEverything(file *testFile, index *Index) {
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		_, _ = iterator.Key(), iterator.Value()
 	}
+	consumer := &randomConsumer{random: newRandom(0)}
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		iterator.ConsumeRows(consumer, &ConsumeOptions{RowCount: maxPageRowCount, MaxBlockRowCount: 64})
+	}
 	key := file.summary.FirstKey
-	iterator.Reset(file, index, IteratorOptions{Start: key, End: file.summary.LastKey, Conditions: []FieldCondition{{0, types.Datum.IsNull}, {3, types.Datum.IsNull}}})
+	iterator.Reset(file, index, IteratorOptions{Start: key, End: file.summary.LastKey})
 	iterator.SeekLT(append(key[:len(key):len(key)], 0))
 	iterator.Prev()
 	_, _, _ = iterator.Get(key)
@@ -113,6 +115,9 @@ func FuzzPage(f *testing.F) {
 		var page Page
 		if page.Load(file.index, file.data) == nil {
 			page.AppendValue(nil, page.RowCount()-1, FieldMask(offset))
+			if packed, isPacked := page.AppendPackedValue(nil, file.index, 0, AllFields, 1000); isPacked {
+				file.index.AppendUnpackedValue(nil, packed)
+			}
 		}
 	})
 }

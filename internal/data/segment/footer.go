@@ -17,8 +17,9 @@ const (
 	magic         = "ORDEXSEG"
 	// A file ends with magic, the format version, the footer's unit count, and the footer's CRC.
 	footerTrailerLength = len(magic) + 4 + 4 + crcLength
-	// footerReadSize covers the footer of a file of about 50 MB.
-	footerReadSize = 64 << 10
+	// The first read of a footer has minFooterReadSize, and a unit for each fileBytesPerFooterUnit of the file.
+	minFooterReadSize      = 2 * UnitSize
+	fileBytesPerFooterUnit = 2 << 20
 )
 
 // section is a sequence of pages that were written together. Its totals include all earlier sections.
@@ -112,7 +113,7 @@ func readFooter(file io.ReaderAt, size int64) ([]byte, error) {
 	if size < UnitSize || size%UnitSize != 0 {
 		return nil, fmt.Errorf("%w: file has %d bytes, expected a positive multiple of %d", ErrCorrupt, size, UnitSize)
 	}
-	tail := make([]byte, min(size, footerReadSize))
+	tail := make([]byte, min(size, minFooterReadSize+size/fileBytesPerFooterUnit*UnitSize))
 	if err := readFull(file, tail, size-int64(len(tail))); err != nil {
 		return nil, err
 	}

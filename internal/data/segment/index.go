@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"ordex.invalid/ordex.git/internal/base/prefetch"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
 // Index is the resident part of a file. It is immutable and performs no I/O. In its methods, an empty
@@ -39,6 +40,15 @@ func (e Estimate) Add(other Estimate) Estimate {
 
 // Properties describes the file. The caller must not modify the keys.
 func (x *Index) Properties() Properties { return x.properties }
+
+// EstimateWidestValue returns a size that some value reaches, and that none exceeds by more than about half a MiB.
+// A section ends with the entry that fills its batch.
+func (x *Index) EstimateWidestValue() (valueBytes int) {
+	for index := 1; index < len(x.sections); index++ {
+		valueBytes = max(valueBytes, int(x.sections[index].logicalBytes-x.sections[index-1].logicalBytes)-batchSize-encoding.MaxKeyBytes)
+	}
+	return valueBytes
+}
 
 // PageCount returns 0 for a file without entries.
 func (x *Index) PageCount() int { return x.pageCount }
@@ -83,6 +93,35 @@ func (x *Index) Prefetch(key []byte) {
 
 // PrefetchModels loads what Page.Load reads of x into the CPU's cache.
 func (x *Index) PrefetchModels() { prefetch.Slice(x.models) }
+
+// PrefetchModelHeaders follows PrefetchModels, and loads what PrefetchModelTables reads.
+func (x *Index) PrefetchModelHeaders() {
+	for _, model := range x.getPrefetchedModels() {
+		prefetch.Value(model)
+	}
+}
+
+// PrefetchModelTables loads what decoding a row's text reads.
+func (x *Index) PrefetchModelTables() {
+	const maxDictionaryBytes, maxDictionaryCount = 64, 16
+	for _, model := range x.getPrefetchedModels() {
+		if dictionary := &model.dictionary; model.symbols == nil {
+			prefetch.Slice(dictionary.data[:min(len(dictionary.data), maxDictionaryBytes)])
+			prefetch.Slice(dictionary.ends[:min(len(dictionary.ends), maxDictionaryCount)])
+		} else {
+			prefetch.Value(model.symbols)
+		}
+	}
+}
+
+// getPrefetchedModels returns none if a row is unlikely to use most of them.
+func (x *Index) getPrefetchedModels() []*textModel {
+	const maxModelCount = 4
+	if len(x.models) > maxModelCount {
+		return nil
+	}
+	return x.models
+}
 
 // FindPages returns the pages [first, limit) that can contain keys of [start, end).
 func (x *Index) FindPages(start, end []byte) (first, limit int) {

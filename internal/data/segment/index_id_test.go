@@ -15,7 +15,7 @@ import (
 )
 
 func TestCopyWithAnotherIndexIDHasTheSameEntries(t *testing.T) {
-	tables := generateUnfavorableTables(200 << 10)
+	tables := generateWorstCaseTables(200 << 10)
 	maps.Copy(tables, generateShopTables(t, 10_000))
 	for name, entries := range tables {
 		file := buildFile(t, newTestWriter(), entries)

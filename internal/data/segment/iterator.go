@@ -21,8 +21,6 @@ type IteratorOptions struct {
 	Source PageSource
 	// SkippedFields need not be decoded.
 	SkippedFields FieldMask
-	// Conditions permit every move to skip entries that fail one of them.
-	Conditions []FieldCondition
 }
 
 // Iterator reads a file in either direction with blocking reads. A seek reads one page, and the size of
@@ -39,7 +37,7 @@ type Iterator struct {
 	page               Page
 	pageNumber         int
 	firstRow, rowLimit int
-	selection          selection
+	blockScan          blockScan
 
 	// rows has the rows of page from firstDecodedRow on.
 	rows            Rows
@@ -47,6 +45,9 @@ type Iterator struct {
 	decodeCount     int
 	row             int
 	isValid         bool
+
+	// These are buffers of AppendExcerpt.
+	previousKey, packedValue []byte
 }
 
 // NewIterator returns an unpositioned iterator over file, whose footer is index.
@@ -62,7 +63,7 @@ func (it *Iterator) Reset(file io.ReaderAt, index *Index, options IteratorOption
 	it.index, it.options = index, options
 	it.err = nil
 	it.pageNumber = -1
-	it.selection = selection{}
+	it.blockScan.excessCost, it.blockScan.pausedRowCount = 0, 0
 	it.isValid = false
 	it.firstPage, it.pageLimit = index.FindPages(options.Start, options.End)
 }
@@ -140,9 +141,6 @@ func (it *Iterator) moveTo(row, direction int) bool {
 			row = it.rowLimit - 1
 		}
 	}
-	if len(it.options.Conditions) > 0 {
-		row = it.skipRejectedRows(row, direction)
-	}
 	it.row = row
 	it.isValid = true
 	if row < it.firstDecodedRow || row >= it.firstDecodedRow+it.rows.Len() {
@@ -182,7 +180,7 @@ func (it *Iterator) loadPage(number, direction int) bool {
 	}
 	it.pageNumber = number
 	it.rows.Reset()
-	it.selection.limit = 0
+	it.blockScan.block.rowCount = 0
 	it.firstRow, it.rowLimit = 0, it.page.RowCount()
 	if number == it.firstPage && len(it.options.Start) > 0 {
 		it.firstRow, _ = it.page.SeekKey(it.options.Start)

@@ -147,7 +147,14 @@ func (p *Page) appendCells(buffer []byte, streams []streamReader, row int, field
 
 // DecodeRows replaces the contents of rows with the entries [firstRow, endRow).
 func (p *Page) DecodeRows(rows *Rows, firstRow, endRow int, fields FieldMask) error {
-	keyStreams, valueStreams := p.streams[:p.keyStreamCount], p.selectValueStreams(fields)
+	return p.decodeStreams(rows, p.selectValueStreams(fields), firstRow, endRow, fields)
+}
+
+// DecodeKeys replaces the contents of rows with all keys of the page, and empty values.
+func (p *Page) DecodeKeys(rows *Rows) error { return p.decodeStreams(rows, nil, 0, p.rowCount, 0) }
+
+func (p *Page) decodeStreams(rows *Rows, valueStreams []streamReader, firstRow, endRow int, fields FieldMask) error {
+	keyStreams := p.streams[:p.keyStreamCount]
 	p.values = p.values[:0]
 	p.startScan(keyStreams, firstRow, endRow, AllFields)
 	p.startScan(valueStreams, firstRow, endRow, fields)

@@ -51,7 +51,21 @@ func checkFile(t *testing.T, random *rand.Rand, file *testFile, entries []entry)
 			if isEqual && (!bytes.Equal(page.AppendValue(nil, row, AllFields), entries[expectedRow].value) || page.Err() != nil) {
 				t.Fatalf("key %x has a wrong value, error %v", target, page.Err())
 			}
+			if isEqual {
+				checkPackedValue(t, file.index, &page, row, []FieldMask{AllFields, FieldMask(uint64(expectedRow) * goldenRatio)}[expectedRow%2])
+			}
 		}
+	}
+}
+
+func checkPackedValue(t *testing.T, index *Index, page *Page, row int, fields FieldMask) {
+	expected := page.AppendValue(nil, row, fields)
+	packed, isPacked := page.AppendPackedValue(nil, index, row, fields, 2*MaxEntrySize)
+	if !isPacked || !bytes.Equal(index.AppendUnpackedValue(nil, packed), expected) {
+		t.Fatalf("fields %x of row %d are packed as %.200x (%t), which does not decode to %.200x", fields, row, packed, isPacked, expected)
+	}
+	if _, isPacked := page.AppendPackedValue(nil, index, row, fields, len(packed)-1); isPacked {
+		t.Fatalf("row %d was packed into %d bytes, above maxLength", row, len(packed))
 	}
 }
 

@@ -92,8 +92,8 @@ func generateShopTables(t testing.TB, orderCount int) map[string][]entry {
 	}
 }
 
-// generateUnfavorableTables returns tables of about size bytes each that column pages compress least.
-func generateUnfavorableTables(size int) map[string][]entry {
+// generateWorstCaseTables returns tables of about size bytes each that column pages compress least.
+func generateWorstCaseTables(size int) map[string][]entry {
 	random := newRandom(1)
 	generateTable := func(columnTypes ...types.Type) (entries []entry) {
 		layout := newLayout(7, 1, columnTypes...)
@@ -157,14 +157,14 @@ func TestOrderWithItemsAndIndexEntriesTakesAtMost75Bytes(t *testing.T) {
 }
 
 func TestUnfavorableTablesGrowOnlyByPadding(t *testing.T) {
-	for name, entries := range generateUnfavorableTables(1 << 20) {
+	for name, entries := range generateWorstCaseTables(1 << 20) {
 		summary := buildFile(t, newTestWriter(), entries).summary
 		require.Less(t, summary.Size, summary.LogicalBytes*maxPaddingRatio/(maxPaddingRatio-1), name)
 	}
 }
 
 func BenchmarkTables(b *testing.B) {
-	for _, tables := range []map[string][]entry{generateShopTables(b, 200_000), generateUnfavorableTables(16 << 20)} {
+	for _, tables := range []map[string][]entry{generateShopTables(b, 200_000), generateWorstCaseTables(16 << 20)} {
 		for name, entries := range tables {
 			b.Run(name, func(b *testing.B) { benchmarkTable(b, entries) })
 		}

@@ -23,7 +23,7 @@ const (
 	// maxPageLogicalSize follows from the size of a batch, because a page holds at most one.
 	maxPageLogicalSize = batchSize + MaxEntrySize
 	// maxRetainedBatchSize is the size of the largest batch whose buffers are reused.
-	maxRetainedBatchSize = 8 * batchSize
+	maxRetainedBatchSize = 2 * batchSize
 )
 
 // ErrKeyOrder is wrapped by the error for a key that is not greater than its predecessor.

@@ -161,7 +161,7 @@ func (l *recordList) addEntries(input []byte) error {
 		shared := *(*copyWord)(records[previousKeyStart:])
 		*(*copyWord)(records[keyStart:]) = shared
 		copyPadded(records[keyStart+sharedLength:], input[position:inputEnd])
-		items = append(items, item{offset: uint32(start), line: line})
+		items = append(items, item{Offset: uint32(start), Tag: line})
 		records = records[:end]
 		previousKeyStart, position = keyStart, inputEnd
 	}

@@ -10,6 +10,7 @@ import (
 	"unsafe"
 
 	"ordex.invalid/ordex.git/internal/base/machine"
+	"ordex.invalid/ordex.git/internal/base/radix"
 )
 
 const (
@@ -32,12 +33,8 @@ type Entry struct {
 	IsDuplicate bool
 }
 
-// item is what a sort moves.
-type item struct {
-	// prefix is the part of the key that the sort currently compares, or duplicatePrefix.
-	prefix       uint64
-	offset, line uint32
-}
+// item is what a sort moves. Its Prefix is the part of the key that the sort currently compares, or duplicatePrefix. Its Tag is Entry.Line.
+type item = radix.Item
 
 // recordList holds decoded entries.
 type recordList struct {
@@ -51,14 +48,14 @@ func (l *recordList) clear() { l.records, l.items = l.records[:0], l.items[:0] }
 func (l *recordList) getSizeBytes() int { return len(l.records) + itemBytes*len(l.items) }
 
 func (l *recordList) loadEntry(current *item, entry *Entry) {
-	start := int(current.offset)
+	start := int(current.Offset)
 	header := binary.LittleEndian.Uint64(l.records[start : start+8 : start+8])
 	keyStart := start + recordHeaderBytes
 	keyEnd := keyStart + int(uint16(header))
 	entry.Key = l.records[keyStart:keyEnd]
 	entry.Value = l.records[keyEnd : keyEnd+int(uint32(header>>16))]
-	entry.Line = current.line
-	entry.IsDuplicate = current.prefix == duplicatePrefix
+	entry.Line = current.Tag
+	entry.IsDuplicate = current.Prefix == duplicatePrefix
 }
 
 func (l *recordList) getKey(offset uint32) []byte {

@@ -5,6 +5,8 @@ import (
 	"iter"
 	"math"
 	"math/bits"
+
+	"ordex.invalid/ordex.git/internal/base/radix"
 )
 
 const (
@@ -12,9 +14,6 @@ const (
 	// An item's prefix has prefixKeyBytes of the key, padded with zeros. Its last byte is the length
 	// of the rest of the key, up to wordBytes, so that a key sorts before its extensions.
 	prefixKeyBytes = wordBytes - 1
-	// maxDigitBits keeps the counters of a radix pass in the first-level cache.
-	maxDigitBits          = 10
-	maxInsertionSortCount = 24
 	// duplicatePrefix marks a sorted item whose key equals that of its predecessor.
 	duplicatePrefix = math.MaxUint64
 
@@ -92,7 +91,7 @@ func (s *sortPass) prefetch(chunk []item) {
 	secondOffset, thirdOffset := min(meanBytes, cacheLineBytes), min(meanBytes, 2*cacheLineBytes)
 	var sum byte
 	for i := range chunk {
-		offset := min(int(chunk[i].offset), len(records)-thirdOffset)
+		offset := min(int(chunk[i].Offset), len(records)-thirdOffset)
 		sum += records[offset] + records[offset+secondOffset-1] + records[offset+thirdOffset-1]
 	}
 	s.prefetched = sum
@@ -101,24 +100,24 @@ func (s *sortPass) prefetch(chunk []item) {
 // sortByKey sorts the items from start up to end, whose keys are equal before depth.
 func (s *sortPass) sortByKey(start, end, depth int) {
 	items := s.items[start:end]
-	common := s.getKey(items[0].offset)[depth:]
+	common := s.getKey(items[0].Offset)[depth:]
 	// A guess from a few keys saves a pass over all of them. It is corrected if it was too long.
 	for _, index := range [...]int{len(items) / 3, len(items) / 2, len(items) - 1} {
-		common = common[:countCommonBytes(common, s.getKey(items[index].offset)[depth:])]
+		common = common[:countCommonBytes(common, s.getKey(items[index].Offset)[depth:])]
 	}
 	if commonLength := s.loadPrefixes(items, depth, common); commonLength < len(common) {
 		common = common[:commonLength]
 		s.loadPrefixes(items, depth, common)
 	}
 	depth += len(common)
-	s.sortByPrefix(items)
+	radix.Sort(items, s.scratch, s.recordWork)
 	for i := 1; i < len(items) && s.err == nil; i++ {
-		if items[i].prefix != items[i-1].prefix {
+		if items[i].Prefix != items[i-1].Prefix {
 			continue
 		}
 		equalStart := i - 1
 		i = equalStart + countLeadingEquals(items[equalStart:], 0)
-		if byte(items[equalStart].prefix) < wordBytes {
+		if byte(items[equalStart].Prefix) < wordBytes {
 			markDuplicates(items[equalStart+1 : i])
 			continue
 		}
@@ -131,7 +130,7 @@ func (s *sortPass) sortByKey(start, end, depth int) {
 
 func markDuplicates(items []item) {
 	for i := range items {
-		items[i].prefix = duplicatePrefix
+		items[i].Prefix = duplicatePrefix
 	}
 }
 
@@ -144,7 +143,7 @@ func (s *sortPass) loadPrefixes(items []item, depth int, common []byte) int {
 			s.prefetch(chunk)
 		}
 		for i := range chunk {
-			rest := s.getKey(chunk[i].offset)[depth:]
+			rest := s.getKey(chunk[i].Offset)[depth:]
 			equalBits := bits.TrailingZeros64(binary.LittleEndian.Uint64(rest[:wordBytes]) ^ commonWord)
 			if min(equalBits>>3, len(rest)) < len(common) {
 				common = common[:countCommonBytes(common, rest)]
@@ -152,7 +151,7 @@ func (s *sortPass) loadPrefixes(items []item, depth int, common []byte) int {
 			restLength := len(rest) - len(common)
 			paddingMask := ^uint64(0) >> (8 * min(restLength, prefixKeyBytes) & 63)
 			word := binary.BigEndian.Uint64(rest[len(common) : len(common)+wordBytes])
-			chunk[i].prefix = word&^paddingMask | uint64(min(restLength, wordBytes))
+			chunk[i].Prefix = word&^paddingMask | uint64(min(restLength, wordBytes))
 		}
 	}
 	return len(common)
@@ -161,76 +160,10 @@ func (s *sortPass) loadPrefixes(items []item, depth int, common []byte) int {
 // countLeadingEquals returns how many items at the start have the same prefix, without its lowest ignoredBits.
 func countLeadingEquals(items []item, ignoredBits int) int {
 	count := 1
-	for count < len(items) && (items[count].prefix^items[0].prefix)>>ignoredBits == 0 {
+	for count < len(items) && (items[count].Prefix^items[0].Prefix)>>ignoredBits == 0 {
 		count++
 	}
 	return count
-}
-
-func (s *sortPass) sortByPrefix(items []item) { s.sortInto(items, items, s.scratch[:len(items)]) }
-
-// sortInto sorts source by prefix into result. spare is as long, and result is one of the two.
-func (s *sortPass) sortInto(result, source, spare []item) {
-	s.recordWork(len(source))
-	var differingBits, hasInversion uint64
-	if len(source) > maxInsertionSortCount {
-		previous := source[0].prefix
-		for i := range source {
-			_, borrow := bits.Sub64(source[i].prefix, previous, 0)
-			hasInversion |= borrow
-			differingBits |= source[i].prefix ^ previous
-			previous = source[i].prefix
-		}
-	}
-	if hasInversion == 0 {
-		sortByInsertion(result, source)
-		return
-	}
-	digitBits := min(bits.Len(uint(len(source))), maxDigitBits)
-	var ends [1 << maxDigitBits]uint32
-	s.distribute(spare, source, &ends, max(bits.Len64(differingBits)-digitBits, 0), digitBits)
-	// One insertion sort covers all small buckets between two large ones.
-	var smallStart, start uint32
-	for _, end := range ends[:1<<digitBits] {
-		if end-start > maxInsertionSortCount {
-			sortByInsertion(result[smallStart:start], spare[smallStart:start])
-			s.sortInto(result[start:end], spare[start:end], source[start:end])
-			smallStart = end
-		}
-		start = end
-	}
-	sortByInsertion(result[smallStart:], spare[smallStart:])
-}
-
-// distribute orders source by one digit into destination, and sets the end of each digit's bucket.
-func (s *sortPass) distribute(destination, source []item, ends *[1 << maxDigitBits]uint32, shift, digitBits int) {
-	shift &= 63
-	mask := uint64(1<<digitBits-1) % uint64(len(ends))
-	for i := range source {
-		ends[source[i].prefix>>shift&mask]++
-	}
-	var start uint32
-	for digit, count := range ends[:mask+1] {
-		ends[digit] = start
-		start += count
-	}
-	for chunk := range s.iterateChunks(source) {
-		for _, current := range chunk {
-			next := &ends[current.prefix>>shift&mask]
-			destination[*next] = current
-			*next++
-		}
-	}
-}
-
-// sortByInsertion accepts the same slice as result and source.
-func sortByInsertion(result, source []item) {
-	for target, current := range source {
-		for ; target > 0 && result[target-1].prefix > current.prefix; target-- {
-			result[target] = result[target-1]
-		}
-		result[target] = current
-	}
 }
 
 func countCommonBytes(left, right []byte) int {

@@ -54,24 +54,32 @@ func (s *Sorter) spill() error {
 	defer s.buffer.clear()
 	var encoder entryEncoder
 	var entries []byte
-	remainingCount := len(s.buffer.items)
-	return s.buffer.visitSorted(func(entry *Entry) (err error) {
+	endBlock := func() error {
+		if len(entries) == 0 {
+			return nil
+		}
+		s.block = s.compressor.appendBlock(s.block[:0], entries)
+		entries, encoder = entries[:0], entryEncoder{}
+		return s.writeBlock(run, s.block, nil)
+	}
+	err := s.buffer.visitSorted(func(entry *Entry) error {
+		if len(entry.Value) >= maxBlockBytes {
+			return errors.Join(endBlock(), s.writeBlock(run, entry.Value, &Entry{Key: bytes.Clone(entry.Key), Line: entry.Line}))
+		}
 		entries = slices.Grow(entries, getMaxEncodedBytes(entry.Key, entry.Value))
 		entries = entries[:len(entries)+encoder.encodeEntry(entries[len(entries):cap(entries)], entry.Key, entry.Value, entry.Line)]
-		remainingCount--
-		if len(entries) >= maxBlockBytes || remainingCount == 0 {
-			err = s.writeBlock(run, entries)
-			entries, encoder = entries[:0], entryEncoder{}
+		if len(entries) >= maxBlockBytes {
+			return endBlock()
 		}
-		return err
+		return nil
 	})
+	return errors.Join(err, endBlock())
 }
 
-func (s *Sorter) writeBlock(run *spilledRun, entries []byte) error {
-	s.block = s.compressor.appendBlock(s.block[:0], entries)
-	run.blocks = append(run.blocks, blockLocation{s.fileBytes, len(s.block), crc32.ChecksumIEEE(s.block)})
-	s.fileBytes += int64(len(s.block))
-	_, err := s.file.Write(s.block)
+func (s *Sorter) writeBlock(run *spilledRun, block []byte, wideEntry *Entry) error {
+	run.blocks = append(run.blocks, blockLocation{s.fileBytes, len(block), crc32.ChecksumIEEE(block), wideEntry})
+	s.fileBytes += int64(len(block))
+	_, err := s.file.Write(block)
 	return err
 }
 
@@ -100,6 +108,12 @@ func (s *Sorter) mergeRuns(visit func(*Entry) error) error {
 		least := s.runs[0]
 		least.reader.IsDuplicate = !isFirst && bytes.Equal(least.reader.Key, previousKey)
 		previousKey = append(previousKey[:0], least.reader.Key...)
+		if least.current.wideEntry != nil {
+			if err := least.readCurrent(&s.block); err != nil {
+				return err
+			}
+			least.reader.Value = s.block
+		}
 		if err := visit(&least.reader.Entry); err != nil {
 			return err
 		}
@@ -127,14 +141,17 @@ type blockLocation struct {
 	offset   int64
 	length   int
 	checksum uint32
+	// wideEntry, unless nil, has the block as its value. It is read only in its turn, or a merge would hold one for each run.
+	wideEntry *Entry
 }
 
 type spilledRun struct {
 	file *os.File
-	// blocks lists the blocks after the one in data.
-	blocks []blockLocation
-	data   []byte
-	reader BlockReader
+	// blocks follow current.
+	current blockLocation
+	blocks  []blockLocation
+	data    []byte
+	reader  BlockReader
 }
 
 func (r *spilledRun) advance() (hasEntry bool, err error) {
@@ -142,20 +159,30 @@ func (r *spilledRun) advance() (hasEntry bool, err error) {
 		if len(r.blocks) == 0 {
 			return false, nil
 		}
-		next := r.blocks[0]
-		r.blocks = r.blocks[1:]
-		r.data = slices.Grow(r.data[:0], next.length)[:next.length]
-		if _, err := r.file.ReadAt(r.data, next.offset); err != nil {
-			return false, err
+		r.current, r.blocks = r.blocks[0], r.blocks[1:]
+		if r.current.wideEntry != nil {
+			r.reader.Entry = *r.current.wideEntry
+			return true, nil
 		}
-		if crc32.ChecksumIEEE(r.data) != next.checksum {
-			return false, errors.New("the temporary file of a sort is corrupt: checksum mismatch")
+		if err := r.readCurrent(&r.data); err != nil {
+			return false, err
 		}
 		if err := r.reader.Reset(r.data); err != nil {
 			return false, err
 		}
 	}
 	return true, nil
+}
+
+func (r *spilledRun) readCurrent(buffer *[]byte) error {
+	*buffer = slices.Grow((*buffer)[:0], r.current.length)[:r.current.length]
+	if _, err := r.file.ReadAt(*buffer, r.current.offset); err != nil {
+		return err
+	}
+	if crc32.ChecksumIEEE(*buffer) != r.current.checksum {
+		return errors.New("the temporary file of a sort is corrupt: checksum mismatch")
+	}
+	return nil
 }
 
 type runHeap []*spilledRun

@@ -15,7 +15,7 @@ import (
 var errArrayShape = sqlerror.NewUnsupported("an array with several dimensions or a lower bound other than 1")
 
 // NewArray returns a one-dimensional array that holds copies of elements. Its bytes are the packed
-// forms of the elements, so the concatenation of two arrays' bytes is an array too.
+// forms of the elements, so the concatenation of two such arrays' bytes is an array too. Its lower bound is 1.
 func NewArray(elements []Datum) Datum {
 	// Large arrays would otherwise leave several times their size as garbage.
 	const usualHeaderBytes = 3
@@ -47,9 +47,9 @@ func AppendElements(elements []Datum, array Datum) []Datum {
 	return elements
 }
 
-func newArrayTextOutput(arrayType Type, appendElement OutputFunc) OutputFunc {
+func newArrayTextOutput(appendElement OutputFunc) OutputFunc {
 	return func(buffer []byte, value Datum, environment *Environment) []byte {
-		if arrayType.StartsAtZero && len(value.Bytes()) > 0 {
+		if value.GetLowerBound() == 0 {
 			buffer = fmt.Appendf(buffer, "[0:%d]=", len(AppendElements(nil, value))-1)
 		}
 		buffer = append(buffer, '{')
@@ -167,7 +167,7 @@ func newArrayBinaryOutput(arrayType Type) OutputFunc {
 		}
 		// The header is the dimension count, a NULL flag, the element OID and, for each dimension,
 		// its length and lower bound.
-		header := []uint32{min(count, 1), hasNull, elementType.OID(), count, uint32(arrayType.GetFirstSubscript())}
+		header := []uint32{min(count, 1), hasNull, elementType.OID(), count, uint32(value.GetLowerBound())}
 		for _, field := range header[:3+2*header[0]] {
 			buffer = binary.BigEndian.AppendUint32(buffer, field)
 		}

@@ -26,6 +26,8 @@ func GetComparator(t Type) Comparator {
 		return compareIntervals
 	case t.Kind == KindJSONB:
 		return compareJSONB
+	case t.IsTextSearch():
+		return t.compareTextSearchValues
 	case t.Kind == KindBpchar:
 		return comparePadded
 	default:
@@ -61,7 +63,7 @@ func compareIntervals(left, right Datum) int { return left.Interval().Compare(ri
 // compareFloats puts NaN last. cmp.Compare puts it first, so the order is mirrored twice.
 func compareFloats(left, right Datum) int { return cmp.Compare(-right.Float(), -left.Float()) }
 
-// newArrayComparator orders arrays lexicographically, with NULL elements last.
+// newArrayComparator orders arrays lexicographically, with NULL elements last, and then by their lower bounds.
 func newArrayComparator(compareElements Comparator) Comparator {
 	return func(left, right Datum) int {
 		var leftElement, rightElement Datum
@@ -69,6 +71,8 @@ func newArrayComparator(compareElements Comparator) Comparator {
 			leftElement, leftOffset = ReadPacked(left.Bytes(), leftOffset)
 			rightElement, rightOffset = ReadPacked(right.Bytes(), rightOffset)
 			switch {
+			case leftOffset < 0 && rightOffset < 0:
+				return cmp.Compare(left.GetLowerBound(), right.GetLowerBound())
 			case leftOffset < 0 || rightOffset < 0:
 				return cmp.Compare(leftOffset, rightOffset)
 			case leftElement.IsNull() && rightElement.IsNull():

@@ -91,6 +91,14 @@ func (d Datum) Bytes() []byte {
 	return unsafe.Slice(d.pointer, d.bits)
 }
 
+// Length is len(d.Bytes()), but cheaper.
+func (d Datum) Length() int {
+	if d.pointer == &scalarMarker {
+		return 0
+	}
+	return int(d.bits)
+}
+
 // Text returns Bytes as a string without copying, so it is valid only as long as d.
 func (d Datum) Text() string {
 	value := d.Bytes()

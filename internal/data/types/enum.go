@@ -127,8 +127,30 @@ func chooseKeyBetween(lowerKey, upperKey string) string {
 	}
 }
 
+func (e *Enum) findMember(value Datum) (index int, isFound bool) {
+	return slices.BinarySearchFunc(e.Members, value.Text(), func(member EnumMember, key string) int { return strings.Compare(member.Key, key) })
+}
+
+// HasUnknownLabel reports whether value, or one of its elements, is of an enum that lacks it.
+func (t Type) HasUnknownLabel(value Datum) bool {
+	if t.enum == nil || value.IsNull() {
+		return false
+	}
+	elements := []Datum{value}
+	if t.IsArray {
+		elements = AppendElements(nil, value)
+	}
+	return slices.ContainsFunc(elements, func(element Datum) bool {
+		if element.IsNull() {
+			return false
+		}
+		_, isFound := t.enum.findMember(element)
+		return !isFound
+	})
+}
+
 func (e *enumVersion) appendLabel(buffer []byte, value Datum, _ *Environment) []byte {
-	index, isFound := slices.BinarySearchFunc(e.Members, value.Text(), func(member EnumMember, key string) int { return strings.Compare(member.Key, key) })
+	index, isFound := e.findMember(value)
 	if !isFound {
 		panic("enum " + e.SQLName + " has no member with key " + value.Text())
 	}

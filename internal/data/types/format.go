@@ -10,9 +10,10 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types/datetime"
+	"ordex.invalid/ordex.git/internal/data/types/textsearch"
 )
 
-// Environment is the session state on which conversions of dates and times depend. The zero
+// Environment is the session state on which conversions depend. The zero
 // value is UTC.
 type Environment struct {
 	// Location is the TimeZone setting, from LoadTimeZone. nil means UTC.
@@ -23,6 +24,10 @@ type Environment struct {
 	HasISOIntervals bool
 	// DateOrder is the DATE_ORDER option of COPY. Elsewhere the month comes first.
 	DateOrder datetime.DateOrder
+	// TextSearchConfiguration is the setting default_text_search_config, or 0 for its default.
+	TextSearchConfiguration textsearch.Configuration
+	// Identifiers is set for a query that reads the catalogs.
+	Identifiers IdentifierResolver
 }
 
 // Format is a wire format code.
@@ -84,10 +89,15 @@ var codecs = [kindCount]codec{
 	KindDate:        newCodec(appendDateText, appendInt4Binary, parseDateText, parseDateBinary),
 	KindTimestamp:   newCodec(appendTimestampText, appendInt8Binary, newTimestampTextInput(Timestamp), parseTimestampBinary),
 	KindTimestampTZ: newCodec(appendTimestampTZText, appendInt8Binary, newTimestampTextInput(TimestampTZ), parseTimestampBinary),
+	KindTime:        newCodec(appendTimeText, appendInt8Binary, parseTimeText, parseTimeBinary),
 	KindInterval:    newCodec(appendIntervalText, appendBytes, newIntervalTextInput(datetime.UnitSecond), parseSixteenBytes),
 	KindUUID:        newCodec(appendUUIDText, appendBytes, parseUUIDText, parseSixteenBytes),
 	KindJSON:        newCodec(appendBytes, appendBytes, parseJSON, parseJSON),
 	KindJSONB:       newCodec(appendBytes, appendJSONBBinary, parseJSONBText, parseJSONBBinary),
+	KindRegConfig:   newCodec(appendRegConfigText, appendInt4Binary, parseRegConfigText, parseRegConfigBinary),
+	KindTSVector:    newCodec(appendTSVectorText, appendBytes, parseTSVectorText, parseTSVectorBinary),
+	KindTSQuery:     newCodec(appendTSQueryText, appendBytes, parseTSQueryText, parseTSQueryBinary),
+	KindLSN:         newCodec(appendLSNText, appendBytes, parseLSNText, parseLSNBinary),
 	KindVoid:        textCodec,
 }
 
@@ -96,15 +106,43 @@ func GetOutputFunc(t Type, format Format) OutputFunc {
 	switch {
 	case !t.IsArray && t.enum != nil:
 		return t.enum.appendLabel
+	case !t.IsArray && t.HasIdentifier() && format == TextFormat:
+		return t.Identifier.appendName
 	case !t.IsArray:
 		return codecs[t.Kind].output[format]
 	case format == TextFormat && t.IsVector:
 		return appendVectorText
 	case format == TextFormat:
-		return newArrayTextOutput(t, GetOutputFunc(t.Element(), TextFormat))
+		return newArrayTextOutput(GetOutputFunc(t.Element(), TextFormat))
 	default:
 		return newArrayBinaryOutput(t)
 	}
+}
+
+// OutputCopy says which part of a Datum an OutputFunc copies unchanged, so that a loop over many values need not call it.
+type OutputCopy uint8
+
+// The scalars are big-endian.
+const (
+	CopiesNothing OutputCopy = iota
+	CopiesBytes
+	CopiesScalar32
+	CopiesScalar64
+)
+
+// GetOutputCopy describes the result of GetOutputFunc for the most common types.
+func GetOutputCopy(t Type, format Format) OutputCopy {
+	switch {
+	case t.IsArray || t.enum != nil:
+	case t.Kind == KindText || t.Kind == KindVarchar:
+		return CopiesBytes
+	case format == TextFormat:
+	case t.Kind == KindInt4 || t.Kind == KindDate:
+		return CopiesScalar32
+	case t.Kind == KindInt8 || t.Kind == KindTimestamp || t.Kind == KindTimestampTZ:
+		return CopiesScalar64
+	}
+	return CopiesNothing
 }
 
 // GetInputFunc returns the function that parses values of t in format.
@@ -116,6 +154,8 @@ func GetInputFunc(t Type, format Format) InputFunc {
 		return newArrayBinaryInput(t.Element())
 	case t.enum != nil:
 		return t.enum.parseLabel
+	case t.HasIdentifier() && format == TextFormat:
+		return t.Identifier.parseName
 	case t.modifier == 0:
 		return codecs[t.Kind].input[format]
 	}
@@ -152,7 +192,7 @@ func FormatText(t Type, value Datum) string {
 			return number.Numeric().AppendCompactText(buffer)
 		}
 		if t.IsArray {
-			format = newArrayTextOutput(t, format)
+			format = newArrayTextOutput(format)
 		}
 	}
 	return string(format(nil, value, &Environment{}))

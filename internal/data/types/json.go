@@ -70,7 +70,7 @@ func AppendJSON(buffer []byte, t Type, value Datum, environment *Environment) []
 	}
 	text := GetOutputFunc(t, TextFormat)(nil, value, environment)
 	switch {
-	case t.IsNumber() && t != OID && !bytes.ContainsAny(text, "NI"): // NaN and Infinity become strings.
+	case t.IsNumber() && t.Kind != KindOID && !bytes.ContainsAny(text, "NI"): // NaN and Infinity become strings.
 		return append(buffer, text...)
 	case t.IsDateTime() && t != Date:
 		text = convertToXSD(text, t.Kind == KindTimestampTZ)

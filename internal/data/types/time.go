@@ -110,6 +110,23 @@ func parseTimestampBinary(data []byte, environment *Environment) (Datum, error) 
 	return NewIntResult(datetime.CheckTimestamp(value.Int()))
 }
 
+func appendTimeText(buffer []byte, value Datum, _ *Environment) []byte {
+	return datetime.AppendTime(buffer, value.Int())
+}
+
+func parseTimeText(data []byte, environment *Environment) (Datum, error) {
+	clock, err := datetime.ParseTime(viewString(data), environment.DateOrder, environment.TransactionTime, environment.Location)
+	return NewInt(clock), explainParseError(err, Time, data)
+}
+
+func parseTimeBinary(data []byte, environment *Environment) (Datum, error) {
+	value, err := parseInt8Binary(data, environment)
+	if err == nil && (value.Int() < 0 || value.Int() > datetime.Day) {
+		return Null, sqlerror.New(pgerrcode.DatetimeFieldOverflow, "time out of range")
+	}
+	return value, err
+}
+
 func appendIntervalText(buffer []byte, value Datum, environment *Environment) []byte {
 	if environment != nil && environment.HasISOIntervals {
 		return value.Interval().AppendISO8601(buffer)

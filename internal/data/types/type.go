@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types/textsearch"
 )
 
 // Kind identifies a type without its modifier. The values are not stored; store OIDs.
@@ -34,10 +35,15 @@ const (
 	KindDate
 	KindTimestamp
 	KindTimestampTZ
+	KindTime
+	KindRegConfig
 	KindInterval
 	KindUUID
 	KindJSON
 	KindJSONB
+	KindTSVector
+	KindTSQuery
+	KindLSN
 	KindVoid
 	KindEnum
 	kindCount
@@ -59,8 +65,8 @@ type shape struct {
 	IsArray bool
 	// IsVector marks an int2vector or oidvector of the catalogs: an array that starts at 0 and prints with spaces.
 	IsVector bool
-	// StartsAtZero marks the cast of a vector to an array, which keeps the vector's subscripts.
-	StartsAtZero bool
+	// Identifier can be set if Kind is KindOID.
+	Identifier Identifier
 }
 
 // The types without modifiers. Unknown is the type of a quoted literal, NULL or a parameter before
@@ -83,17 +89,23 @@ var (
 	Date        = Type{Kind: KindDate}
 	Timestamp   = Type{Kind: KindTimestamp}
 	TimestampTZ = Type{Kind: KindTimestampTZ}
+	Time        = Type{Kind: KindTime}
 	Interval    = Type{Kind: KindInterval}
 	UUID        = Type{Kind: KindUUID}
 	JSON        = Type{Kind: KindJSON}
 	JSONB       = Type{Kind: KindJSONB}
+	RegConfig   = Type{Kind: KindRegConfig}
+	TSVector    = Type{Kind: KindTSVector}
+	TSQuery     = Type{Kind: KindTSQuery}
+	LSN         = Type{Kind: KindLSN}
 	Void        = Type{Kind: KindVoid}
 )
 
 const (
-	voidOID       = 2278
-	int2VectorOID = 22
-	oidVectorOID  = 30
+	voidOID             = 2278
+	lsnOID, lsnArrayOID = 3220, 3221
+	int2VectorOID       = 22
+	oidVectorOID        = 30
 	// modifierOffset is the header size that PostgreSQL adds to lengths in type modifiers.
 	modifierOffset   = 4
 	maxVarcharLength = 10 << 20
@@ -126,10 +138,15 @@ var kinds = [kindCount]struct {
 	KindDate:        {"date", "date", pgtype.DateOID, pgtype.DateArrayOID, 4},
 	KindTimestamp:   {"timestamp", "timestamp without time zone", pgtype.TimestampOID, pgtype.TimestampArrayOID, 8},
 	KindTimestampTZ: {"timestamptz", "timestamp with time zone", pgtype.TimestamptzOID, pgtype.TimestamptzArrayOID, 8},
+	KindTime:        {"time", "time without time zone", pgtype.TimeOID, pgtype.TimeArrayOID, 8},
 	KindInterval:    {"interval", "interval", pgtype.IntervalOID, pgtype.IntervalArrayOID, 16},
 	KindUUID:        {"uuid", "uuid", pgtype.UUIDOID, pgtype.UUIDArrayOID, 16},
 	KindJSON:        {"json", "json", pgtype.JSONOID, pgtype.JSONArrayOID, -1},
 	KindJSONB:       {"jsonb", "jsonb", pgtype.JSONBOID, pgtype.JSONBArrayOID, -1},
+	KindRegConfig:   {"regconfig", "regconfig", 3734, 3735, 4},
+	KindTSVector:    {"tsvector", "tsvector", 3614, 3643, -1},
+	KindTSQuery:     {"tsquery", "tsquery", 3615, 3645, -1},
+	KindLSN:         {"pg_lsn", "pg_lsn", lsnOID, lsnArrayOID, 8},
 	KindVoid:        {"void", "void", voidOID, 0, 4},
 	KindEnum:        {size: 4},
 }
@@ -185,7 +202,7 @@ func (t Type) withModifiers(modifiers []int32) (Type, error) {
 				"length for type %s must be between 1 and %d", t, maxLength)
 		}
 		t.modifier = first + modifierOffset + 1
-	case (t.Kind == KindTimestamp || t.Kind == KindTimestampTZ) && len(modifiers) == 1 && first >= 0:
+	case t.hasSecondsPrecision() && len(modifiers) == 1 && first >= 0:
 		t.modifier = min(first, maxSecondsPrecision) + 1
 	case t.Kind == KindInterval && len(modifiers) == 1 && intervalFields[first] != "":
 		t.modifier = (first<<16 | intervalFullPrecision) + 1
@@ -242,6 +259,8 @@ func (t Type) String() string {
 		return t.Element().String() + "[]"
 	case t.enum != nil:
 		return t.enum.SQLName
+	case t.HasIdentifier():
+		return t.Identifier.String()
 	case t.modifier == 0:
 		return name
 	case t.Kind == KindNumeric:
@@ -251,8 +270,8 @@ func (t Type) String() string {
 		return fmt.Sprintf("%s(%d)", name, t.Modifier()-modifierOffset)
 	case t.Kind == KindInterval:
 		return name + " " + t.getIntervalField()
-	case t.Kind == KindTimestamp || t.Kind == KindTimestampTZ:
-		return fmt.Sprintf("timestamp(%d)%s", t.Modifier(), name[len("timestamp"):])
+	case t.hasSecondsPrecision():
+		return strings.Replace(name, " ", fmt.Sprintf("(%d) ", t.Modifier()), 1)
 	}
 	return name
 }
@@ -271,13 +290,7 @@ func (t Type) GetPrecisionAndScale() (precision, scale int) {
 	return packed >> 16, (packed&0x7ff ^ 0x400) - 0x400
 }
 
-// GetFirstSubscript returns the subscript of the first element of the array type t.
-func (t Type) GetFirstSubscript() int64 {
-	if t.IsVector || t.StartsAtZero {
-		return 0
-	}
-	return 1
-}
+func (t Type) hasSecondsPrecision() bool { return t.isBetween(KindTimestamp, KindTime) }
 
 func (t Type) hasLength() bool { return t.Kind == KindVarchar || t.Kind == KindBpchar }
 
@@ -290,14 +303,21 @@ func (t Type) GetMaxLength() int {
 }
 
 // Base returns t without its modifier.
-func (t Type) Base() Type { return Type{Kind: t.Kind, shape: shape{IsArray: t.IsArray}, enum: t.enum} }
+func (t Type) Base() Type {
+	t.modifier, t.IsVector = 0, false
+	return t
+}
 
 // Element returns the type of the elements of the array type t.
-func (t Type) Element() Type { return Type{Kind: t.Kind, modifier: t.modifier, enum: t.enum} }
+func (t Type) Element() Type {
+	t.IsArray, t.IsVector = false, false
+	return t
+}
 
 // Array returns the type of arrays of t.
 func (t Type) Array() Type {
-	return Type{Kind: t.Kind, shape: shape{IsArray: true}, modifier: t.modifier, enum: t.enum}
+	t.IsArray, t.IsVector = true, false
+	return t
 }
 
 func (t Type) isBetween(first, last Kind) bool {
@@ -306,6 +326,9 @@ func (t Type) isBetween(first, last Kind) bool {
 
 // IsInteger reports whether t is smallint, integer, bigint or oid.
 func (t Type) IsInteger() bool { return t.isBetween(KindInt2, KindOID) }
+
+// IsExactNumber reports whether t is smallint, integer, bigint or numeric.
+func (t Type) IsExactNumber() bool { return t.IsNumber() && !t.IsFloat() && t.Kind != KindOID }
 
 // IsFloat reports whether t is real or double precision.
 func (t Type) IsFloat() bool { return t.isBetween(KindFloat4, KindFloat8) }
@@ -321,7 +344,7 @@ func (t Type) IsDateTime() bool { return t.isBetween(KindDate, KindTimestampTZ) 
 
 // IsScalar reports whether the values of t are scalars rather than bytes.
 func (t Type) IsScalar() bool {
-	return t.isBetween(KindBool, KindOID) || t.IsFloat() || t.IsDateTime()
+	return t.isBetween(KindBool, KindOID) || t.IsFloat() || t.isBetween(KindDate, KindRegConfig)
 }
 
 // CanRepresent reports whether value is NULL or has the shape that the functions on t rely on.
@@ -339,8 +362,10 @@ func (t Type) CanRepresent(value Datum) bool {
 		}
 	case t.Kind == KindNumeric:
 		return value.Numeric().HasHeader()
-	case t.Kind == KindUUID || t.Kind == KindInterval:
+	case t.Kind == KindUUID || t.Kind == KindInterval || t.Kind == KindLSN:
 		return len(value.Bytes()) == int(t.Size())
+	case t.IsTextSearch():
+		return textsearch.HasHeader(value.Text())
 	}
 	return true
 }
@@ -356,7 +381,7 @@ func (t Type) CheckKeyType() error {
 // CheckColumnType returns an error if a table cannot have a column of type t.
 func (t Type) CheckColumnType() error {
 	switch t.Kind {
-	case KindUnknown, KindVoid, KindChar, KindName, KindOID:
+	case KindUnknown, KindVoid, KindChar, KindName, KindOID, KindRegConfig, KindLSN:
 	case KindInterval:
 		if t.modifier == 0 {
 			return nil

@@ -10,8 +10,8 @@ import (
 	"ordex.invalid/ordex.git/internal/api/job"
 )
 
-// maxThiefCount bounds the stores that build partitions of one store at once, since it has to send them the runs.
-const maxThiefCount = 6
+// maxStealerCount bounds the stores that build partitions of one store at once, since it has to send them the runs.
+const maxStealerCount = 6
 
 // buildQueue hands out the partitions of a job. A store steals from one that has clearly more left, so that
 // the job ends at the stores' mean speed. It starts early, since a slow store is also slow to send its runs.
@@ -28,8 +28,8 @@ type buildStore struct {
 	// groupIDs has the groups of its own partitions, whose replicas it holds.
 	groupIDs map[uint32]bool
 	// numbers lists its partitions that no store has begun.
-	numbers                  []uint32
-	requestCount, thiefCount int
+	numbers                    []uint32
+	requestCount, stealerCount int
 	// isStealing limits a store to one stolen partition, so that they go to different stores.
 	isStealing, hasFailed bool
 }
@@ -100,7 +100,7 @@ func (q *buildQueue) take(builder *buildStore) (task buildTask, found bool) {
 		return task, false
 	}
 	if owner != builder {
-		owner.thiefCount++
+		owner.stealerCount++
 		builder.isStealing = true
 	}
 	task = buildTask{owner.numbers[index], owner, builder}
@@ -119,7 +119,7 @@ func (q *buildQueue) choosePartition(builder *buildStore) (owner *buildStore, in
 	// The margin keeps stores of equal speed from trading partitions.
 	countToExceed := ownCount + ownCount/8 + min(ownCount, 4)
 	for _, candidate := range q.stores {
-		if len(candidate.numbers) <= countToExceed || candidate.thiefCount == maxThiefCount || ownCount > 0 && !builder.sharesGroupWith(candidate) {
+		if len(candidate.numbers) <= countToExceed || candidate.stealerCount == maxStealerCount || ownCount > 0 && !builder.sharesGroupWith(candidate) {
 			continue
 		}
 		sharedIndex := slices.IndexFunc(candidate.numbers, func(number uint32) bool { return builder.groupIDs[q.plan.Partitions[number-1].GroupId] })
@@ -143,7 +143,7 @@ func (q *buildQueue) finish(task buildTask) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if task.owner != task.builder {
-		task.owner.thiefCount--
+		task.owner.stealerCount--
 		task.builder.isStealing = false
 	}
 }

@@ -93,8 +93,8 @@ func (j Job) Commit(ctx context.Context, state metapb.JobState, snapshot uint64,
 	// Attachments do not invalidate the gateways' caches, so the commit counts as a write to the job's indexes.
 	update := &metapb.UpdateJobRequest{State: state, Commit: &metapb.Commit{
 		Transaction: &metapb.TransactionRef{Id: rand.Uint64() | 1, Snapshot: snapshot}, CatalogChange: change, WrittenIndexIds: current.Job.IndexIds,
-		AdvisoryVersion: route.GetAdvisoryVersion(ctx),
 	}}
+	update.Commit.SetPreconditions(route.ListPreconditions(ctx), j.cluster.Node.GetClusterVersion())
 	reply, err := j.Update(ctx, update)
 	switch outcome := reply.GetCommitResult().GetOutcome(); {
 	case sqlerror.HasCode(err, pgerrcode.ProgramLimitExceeded): // The request was never sent.

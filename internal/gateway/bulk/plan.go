@@ -73,7 +73,7 @@ func buildPlan(view *feed.View, indexIDs []uint32, sample distribution) *bulkpb.
 
 	loads := storeLoads{}
 	for i, partition := range plan.Partitions {
-		store := loads.assign(listCandidateStores(view.Topology, partition.GroupId), weights[i])
+		store := loads.assign(view.Topology.ListCandidateStores(partition.GroupId), weights[i])
 		partition.StoreIndex = addStoreAddress(plan, store.Address)
 	}
 	return plan
@@ -97,20 +97,4 @@ func (l storeLoads) assign(candidates []*metapb.Store, weight float64) *metapb.S
 	best := slices.MinFunc(candidates, func(a, b *metapb.Store) int { return cmp.Compare(l[a.Id], l[b.Id]) })
 	l[best.Id] += weight + 1
 	return best
-}
-
-// listCandidateStores returns the live stores of a group, or all of them if none is live.
-func listCandidateStores(topology *feed.Topology, groupID uint32) []*metapb.Store {
-	var live, all []*metapb.Store
-	for _, storeID := range topology.GetGroup(groupID).StoreIds {
-		store := topology.GetStore(storeID)
-		all = append(all, store)
-		if store.Live && !store.Replaced {
-			live = append(live, store)
-		}
-	}
-	if len(live) == 0 {
-		return all
-	}
-	return live
 }

@@ -22,7 +22,7 @@ const (
 
 // Restore creates the ranges of a sampling job's indexes, and attaches the backup's entries to them.
 // newIndexIDs maps the IDs of the restored indexes in manifest to those of the job.
-func (j Job) Restore(ctx context.Context, location string, manifest *bulkpb.Manifest, newIndexIDs map[uint32]uint32) error {
+func (j Job) Restore(ctx context.Context, getLocation func(indexID uint32) string, manifest *bulkpb.Manifest, newIndexIDs map[uint32]uint32) error {
 	update := &metapb.UpdateJobRequest{State: job.StateBuilding}
 	for _, start := range manifest.RangeStarts {
 		if indexID, isRestored := newIndexIDs[encoding.GetIndexID(start)]; isRestored {
@@ -43,8 +43,8 @@ func (j Job) Restore(ctx context.Context, location string, manifest *bulkpb.Mani
 	}
 	requestsByAddress, loads := map[string][]*bulkpb.RestoreRequest{}, storeLoads{}
 	for _, request := range requests {
-		request.JobId, request.Location = j.ID, location
-		address := loads.assign(listCandidateStores(view.Topology, request.GroupId), float64(backup.SumSizes(request.Extents))).Address
+		request.JobId, request.Location = j.ID, getLocation(encoding.GetIndexID(request.Extents[0].Start))
+		address := loads.assign(view.Topology.ListCandidateStores(request.GroupId), float64(backup.SumSizes(request.Extents))).Address
 		requestsByAddress[address] = append(requestsByAddress[address], request)
 	}
 	return runOnStores(ctx, requestsByAddress, j.runRestoreStep)
@@ -93,7 +93,7 @@ func (j Job) runRestoreStep(ctx context.Context, address string, request *bulkpb
 		if err := backoff.Sleep(ctx); err != nil {
 			return err
 		}
-		candidates := listCandidateStores(j.cluster.Mirror.GetLatestView().Topology, request.GroupId)
+		candidates := j.cluster.Mirror.GetLatestView().Topology.ListCandidateStores(request.GroupId)
 		address = candidates[rand.IntN(len(candidates))].Address
 	}
 }

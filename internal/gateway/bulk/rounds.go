@@ -101,7 +101,7 @@ func reassignPartitions(plan *bulkpb.Plan, topology *feed.Topology, lostStoreInd
 		if partition.IsFinished {
 			continue
 		}
-		candidates := listCandidateStores(topology, partition.GroupId)
+		candidates := topology.ListCandidateStores(partition.GroupId)
 		for _, store := range candidates {
 			if slices.ContainsFunc(lostStoreIndexes, func(index uint32) bool { return plan.StoreAddresses[index] == store.Address }) {
 				loads[store.Id] = math.Inf(1)

@@ -95,6 +95,9 @@ func (s scan) run(ctx context.Context, spans []*storepb.Span) error {
 		switch {
 		case err != nil || lastErr == nil:
 			return err
+		case round-progressRound <= 1:
+			// The first failed round may have waited for a long resolution.
+			progressTime = time.Now()
 		case time.Since(progressTime) > job.UnavailableTimeout && round-progressRound >= minFailedRoundCount:
 			return newUnavailableError(lastErr)
 		}
@@ -115,7 +118,7 @@ func (s scan) listTasks(view *feed.View, spans []*storepb.Span, lastFailedRounds
 	}
 	tasks, loads := map[string][]*bulkpb.Source{}, storeLoads{}
 	for _, groupID := range slices.Sorted(maps.Keys(spansByGroup)) {
-		candidates := listCandidateStores(view.Topology, groupID)
+		candidates := view.Topology.ListCandidateStores(groupID)
 		if len(lastFailedRounds) > 0 {
 			candidates = []*metapb.Store{selectLeastRecentlyFailed(candidates, lastFailedRounds)}
 		} else if index := slices.IndexFunc(candidates, func(store *metapb.Store) bool { return store.Address == s.preferredAddresses[groupID] }); index >= 0 {

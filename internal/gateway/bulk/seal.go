@@ -11,7 +11,6 @@ import (
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
 	"ordex.invalid/ordex.git/internal/api/job"
 	"ordex.invalid/ordex.git/internal/api/metapb"
-	"ordex.invalid/ordex.git/internal/base/version"
 )
 
 // Seal takes a loading job to the building state, unless some parts have lost entries. It returns their indexes.
@@ -50,7 +49,7 @@ func (j Job) Seal(ctx context.Context, parts []*bulkpb.Part, items []*metapb.Job
 		ExpectedState: job.StateLoading, State: job.StateBuilding, StepCount: uint64(len(isPlanned)),
 		AddedItems: []*metapb.JobItem{job.NewItem(job.ItemSeal, uint64(j.Round), seal)},
 	}
-	if items != nil && j.cluster.Node.GetClusterVersion() >= version.Integrity {
+	if items != nil {
 		update.ExpectedPartsDigest = metapb.DigestItems(items)
 	}
 	_, err = j.Update(ctx, update)

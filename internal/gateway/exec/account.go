@@ -86,8 +86,7 @@ func (m *stageMemory) grow(ctx context.Context, byteCount int) error {
 	}
 	b := m.budget
 	if b.isSpeculative {
-		b.refusalCount++
-		return errSpeculationRefused
+		return b.refuseSpeculation()
 	}
 	b.releaseUnusedCapacity()
 	if m.tryAddStep(byteCount, b.getPriority(byteCount)) {
@@ -96,6 +95,12 @@ func (m *stageMemory) grow(ctx context.Context, byteCount int) error {
 	b.discardCount++
 	b.discardReadAhead()
 	b.releaseUnusedCapacity()
+	if b.capacityBytes+m.totalBytes+byteCount-m.capacityBytes > b.limitBytes {
+		if err := b.evictBuffers(); err != nil {
+			return err
+		}
+		b.releaseUnusedCapacity()
+	}
 	missingBytes := m.totalBytes + byteCount - m.capacityBytes
 	if missingBytes <= 0 {
 		return nil
@@ -133,6 +138,9 @@ func (a *account) release(byteCount int) {
 	a.usedBytes -= byteCount
 	a.totalBytes -= byteCount
 	a.budget.usedBytes -= byteCount
+	if !a.isLookup {
+		a.budget.bufferedBytes -= byteCount
+	}
 }
 
 func (a *account) releaseAll() { a.release(a.usedBytes) }

@@ -1,32 +1,50 @@
 package exec
 
 import (
-	"encoding/binary"
-
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/pushdown"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
 )
 
+// tableState says which rows the hash table of an aggregator takes. The others go to its overflow.
+type tableState uint8
+
+const (
+	tableOpen tableState = iota
+	// tableFull takes only the rows of its groups.
+	tableFull
+	// tableFrozen takes only their values for DISTINCT calls, since their states, such as those of string_agg, keep growing.
+	tableFrozen
+)
+
+// callSet selects calls of an Aggregate by whether they rely on the distinctValueSet. One that removes duplicates itself is plain.
+type callSet uint8
+
+const (
+	allCalls callSet = iota
+	plainCalls
+	distinctCalls
+)
+
 // aggregator groups a run of rows by hashing the keys that are not presorted.
 type aggregator struct {
 	query   *Query
-	account *account
+	stage   *stage
+	account spillAccount
 	step    *plan.Aggregate
 	key     rowKey
 	groups  keyTable
 	// firstRows holds the first row of each group.
 	firstRows rowBuffer
 	states    expr.GroupStates
-	// distinctValues holds the (group and call, value) pairs that DISTINCT calls have seen.
-	distinctValues keyTable
-	distinctKey    []byte
+	// stateBytes is the size of states that is reserved, and fullBytes that of the table when it became full.
+	stateBytes, fullBytes int
+	state                 tableState
+	distinctValues        distinctValueSet
+	overflow              *groupOverflow
 	// parts has an element for each call, for the current row.
-	parts  []combinedValues
-	passes hashPasses
-	// order is nil if the groups are emitted in order of first appearance.
-	order *partitionOrder
+	parts []combinedValues
 }
 
 func (q *Query) buildAggregator(s *stage, step *plan.Aggregate) *aggregator {
@@ -35,9 +53,9 @@ func (q *Query) buildAggregator(s *stage, step *plan.Aggregate) *aggregator {
 		functions = append(functions, call.Function)
 	}
 	return &aggregator{
-		query: q, account: q.newAccount(s, memoryForRows), step: step, states: expr.NewGroupStates(functions),
+		query: q, stage: s, account: q.newSpillAccount(s), step: step, states: expr.NewGroupStates(functions),
 		key: rowKey{columns: step.Keys[step.PresortedCount:]}, firstRows: rowBuffer{slots: s.keptSlots},
-		passes: hashPasses{mayRepeatInput: step.MayRepeatInput && s.depth == 0},
+		distinctValues: distinctValueSet{account: q.newSpillAccount(s)},
 	}
 }
 
@@ -48,66 +66,84 @@ type combinedValues struct {
 	repeatCount int64
 }
 
-func (a *aggregator) open(output demand) demand {
-	a.passes.reset(&a.query.budget)
-	a.order = nil
-	if a.step.HasStableOrder && a.passes.isEnabled {
-		a.order = &partitionOrder{}
-	}
-	if a.step.PresortedCount == 0 {
+func (a *aggregator) open(output demand) demand { return getGroupingDemand(a.step, output) }
+
+func getGroupingDemand(step *plan.Aggregate, output demand) demand {
+	if step.PresortedCount == 0 && !step.EmitsPrefixes {
 		return demand{}
 	}
 	return output.toEstimate()
 }
 
-func (a *aggregator) add() error {
-	q := a.query
-	groupIndex, byteCount := 0, 0
-	if len(a.key.columns) > 0 {
-		if a.passes.division == dividedGroups && a.passes.excludes(a.key.encode(q.row)) {
-			return nil
-		}
-		groupIndex, byteCount = a.groups.addRow(&a.key, q.row)
+func (a *aggregator) add() (bool, error) {
+	row, groupIndex, keyBytes := a.query.row, 0, 0
+	switch {
+	case len(a.key.columns) == 0:
+	case a.state == tableOpen:
+		groupIndex, keyBytes = a.groups.addRow(&a.key, row)
+	default:
+		return false, a.addToFullTable()
 	}
-	byteCount -= a.states.GetSize()
 	if groupIndex == a.firstRows.rowCount {
-		byteCount += a.firstRows.appendRow(q.row)
 		a.states.AddGroup()
-		if a.order != nil {
-			byteCount += a.order.addGroup(a.key.encode(q.row))
+		if err := a.reserveGrowth(keyBytes + a.firstRows.appendRow(row)); err != nil {
+			return false, err
 		}
 	}
+	return false, a.accumulateRow(groupIndex, allCalls)
+}
+
+func (a *aggregator) addToFullTable() error {
+	switch groupIndex, isFound := a.groups.findRow(&a.key, a.query.row); {
+	case isFound && a.state == tableFull:
+		return a.accumulateRow(groupIndex, allCalls)
+	case isFound:
+		if err := a.accumulateRow(groupIndex, distinctCalls); err != nil {
+			return err
+		}
+	}
+	return a.deferRow()
+}
+
+// accumulateRow adds the shared row to some calls of a group.
+func (a *aggregator) accumulateRow(groupIndex int, calls callSet) error {
 	a.parts = a.parts[:0]
-	if p := a.step.Partial; p != nil && !q.row[p.Slot].IsNull() {
-		if err := a.readParts(q.row[p.Slot].Bytes()); err != nil {
+	if p, row := a.step.Partial, a.query.row; p != nil && !row[p.Slot].IsNull() {
+		if err := a.readParts(row[p.Slot].Bytes()); err != nil {
 			return err
 		}
 	}
 	for i := range a.step.Calls {
-		addedBytes, err := a.accumulate(groupIndex, i)
+		if call := &a.step.Calls[i]; calls != allCalls && (call.Distinct && !call.Function.RemovesDuplicates()) != (calls == distinctCalls) {
+			continue
+		}
+		err := a.accumulate(groupIndex, i)
+		if err == nil && a.states.GetSize() != a.stateBytes {
+			err = a.reserveGrowth(0)
+		}
 		if err != nil {
 			return err
 		}
-		byteCount += addedBytes
-		if growthBytes := byteCount + a.states.GetSize(); growthBytes > capacityStepBytes {
-			if err := a.reserveGrowth(growthBytes); err != nil {
-				return err
-			}
-			byteCount -= growthBytes
-		}
 	}
-	byteCount += a.states.GetSize()
-	if byteCount == 0 {
-		return nil
-	}
-	return a.reserveGrowth(byteCount)
+	return nil
 }
 
-func (a *aggregator) reserveGrowth(byteCount int) error {
-	if a.account.isNearBudget(byteCount) && a.passes.tryNarrow(a.account.usedBytes, a.firstRows.rowCount) {
-		return errPassAbandoned
+// reserveGrowth pays for addedBytes and for the change of the states' size.
+func (a *aggregator) reserveGrowth(addedBytes int) error {
+	addedBytes += a.states.GetSize() - a.stateBytes
+	a.stateBytes = a.states.GetSize()
+	if addedBytes <= 0 {
+		a.account.release(-addedBytes)
+		return nil
 	}
-	return a.account.reserve(a.query.ctx, byteCount)
+	isFull, err := a.account.reserveAllocated(addedBytes)
+	switch usedBytes := a.account.usedBytes; {
+	case isFull && a.state == tableOpen:
+		a.state, a.fullBytes = tableFull, usedBytes
+	case isFull && usedBytes > a.fullBytes+a.fullBytes/8:
+		a.state = tableFrozen
+	}
+	return err
 }
 
 func (a *aggregator) readParts(partial []byte) (err error) {
@@ -127,15 +163,12 @@ func (a *aggregator) readParts(partial []byte) (err error) {
 	return err
 }
 
-// accumulate adds the current row and its parts to one call of a group, and returns the bytes that a new distinct value took.
-func (a *aggregator) accumulate(groupIndex, callIndex int) (byteCount int, err error) {
+// accumulate adds the current row and its parts to one call of a group.
+func (a *aggregator) accumulate(groupIndex, callIndex int) (err error) {
 	q, call := a.query, &a.step.Calls[callIndex]
-	if !call.Distinct && a.passes.hasSeenRows() {
-		return 0, nil
-	}
 	if call.Filter != nil {
 		if isTrue, err := q.evaluatePredicate(call.Filter); !isTrue {
-			return 0, err
+			return err
 		}
 	}
 	var value types.Datum
@@ -145,7 +178,7 @@ func (a *aggregator) accumulate(groupIndex, callIndex int) (byteCount int, err e
 			err = q.context.CountAggregateWork(argument.Type(), value)
 		}
 		if err != nil {
-			return 0, err
+			return err
 		}
 	}
 	if call.Distinct {
@@ -153,83 +186,61 @@ func (a *aggregator) accumulate(groupIndex, callIndex int) (byteCount int, err e
 	}
 	err = a.states.Add(groupIndex, callIndex, value)
 	if err != nil || len(a.parts) == 0 {
-		return 0, err
+		return err
 	}
 	combined := &a.parts[callIndex]
 	if combined.Count > 0 {
-		return 0, a.states.Merge(groupIndex, callIndex, combined.Count, combined.Value)
+		return a.states.Merge(groupIndex, callIndex, combined.Count, combined.Value)
 	}
 	for i := int64(0); i < combined.repeatCount && err == nil; i++ {
 		err = a.states.Add(groupIndex, callIndex, value)
 	}
-	return 0, err
-}
-
-func (a *aggregator) addDistinctValue(groupIndex, callIndex int, value types.Datum) (byteCount int, err error) {
-	a.distinctKey = binary.AppendUvarint(a.distinctKey[:0], uint64(groupIndex*len(a.step.Calls)+callIndex))
-	a.distinctKey = appendEqualityKey(a.distinctKey, a.step.Calls[callIndex].Function.Argument.Type(), value)
-	if a.passes.division == dividedValues && a.passes.excludes(a.distinctKey) {
-		return 0, nil
-	}
-	_, byteCount = a.distinctValues.add(a.distinctKey)
-	if byteCount == 0 {
-		return 0, nil
-	}
-	a.passes.valueBytes += byteCount
-	return byteCount, a.states.Add(groupIndex, callIndex, value)
+	return err
 }
 
 func (a *aggregator) finish(isGroupEnd bool) (int, error) {
 	if isGroupEnd && len(a.step.Keys) == 0 && a.firstRows.rowCount == 0 {
 		a.states.AddGroup()
-		return 1, a.account.reserve(a.query.ctx, a.states.GetSize())
+		return 1, a.reserveGrowth(0)
 	}
-	if a.passes.hasValuesLeft() {
-		return 0, nil
+	if err := a.finishDistinctValues(); err != nil || a.overflow.isEmpty() {
+		return a.firstRows.rowCount, err
 	}
-	return a.firstRows.rowCount, nil
+	err := a.finishOverflow()
+	return a.overflow.results.rowCount, err
 }
 
-func (a *aggregator) emit(index int) (err error) {
-	row := a.query.row
-	if a.order != nil {
-		index = a.order.takeGroup()
+func (a *aggregator) emit(index int) error {
+	if a.overflow.isEmpty() {
+		return a.restoreGroup(index)
 	}
+	return a.overflow.results.readRow(a.query.row)
+}
+
+// restoreGroup puts the results of a group, and its first row if the table has that, in the shared row.
+func (a *aggregator) restoreGroup(index int) (err error) {
+	row := a.query.row
 	if index < a.firstRows.rowCount {
 		a.firstRows.restoreRow(index, row)
 	}
-	for i := range a.step.Calls {
+	for i := 0; i < len(a.step.Calls) && err == nil; i++ {
 		row[a.step.Calls[i].Slot], err = a.states.GetResult(index, i)
-		if err != nil {
-			return err
-		}
 	}
-	return nil
+	return err
 }
 
-func (a *aggregator) startNextPass() bool {
-	valueBytes := a.passes.valueBytes
-	if !a.passes.advance() {
-		return false
-	}
-	if a.passes.division == dividedValues {
-		a.distinctValues.Reset()
-		a.account.release(valueBytes)
-	} else {
-		a.reset()
-	}
-	return true
+func (a *aggregator) clearTable() {
+	a.groups.Reset()
+	a.firstRows.close()
+	a.states.Reset(a.account.shareBytes)
+	a.state, a.stateBytes = tableOpen, 0
+	a.account.releaseAll()
 }
 
 func (a *aggregator) reset() {
-	if a.order != nil {
-		*a.order = partitionOrder{}
-	}
-	a.groups.Reset()
-	a.distinctValues.Reset()
-	a.firstRows.close()
-	a.states.Reset(a.account.shareBytes)
-	a.account.releaseAll()
+	a.clearTable()
+	a.distinctValues.reset()
+	a.overflow.close()
 }
 
 func (a *aggregator) close() { clear(a.parts[:cap(a.parts)]) }

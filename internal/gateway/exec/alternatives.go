@@ -29,8 +29,7 @@ const (
 	// branchWaiting starts when the preferred branch has used its head start.
 	branchWaiting branchState = iota
 	branchRunning
-	// branchDeferred runs alone, once no other branch is left. It is a fallback, or was short of memory
-	// while others ran.
+	// branchDeferred runs alone, once no other branch is left. It was short of memory while others ran.
 	branchDeferred
 	// branchEliminated has lost, or was short of memory alone.
 	branchEliminated
@@ -88,14 +87,10 @@ func (a *alternativesExpansion) start() error {
 	if step.Condition != nil {
 		return a.startChosenBranch(step.Condition)
 	}
-	competitorCount := len(a.branches) - step.FallbackCount
 	for i := range a.branches {
 		a.branches[i].state = branchWaiting
-		if i >= competitorCount {
-			a.branches[i].state = branchDeferred
-		}
 	}
-	headStart := max(headStartKeyCount-2*minSliceKeyCount*max(competitorCount-2, 0), headStartKeyCount/2)
+	headStart := max(headStartKeyCount-2*minSliceKeyCount*max(len(a.branches)-2, 0), headStartKeyCount/2)
 	if meter := a.query.meter; a.query.isConcurrent || meter != nil && meter.isContested {
 		headStart = concurrentHeadStartKeyCount
 	}
@@ -181,15 +176,15 @@ func (a *alternativesExpansion) runRound(isRequired bool) (bool, error) {
 		discardCount := q.budget.discardCount
 		q.awaitedPage = nil
 		hasWon, err := a.pullBranch(b, isRequired)
-		switch isAlone := a.countBranches(branchRunning) == 1; {
+		switch isOnlyBranch := a.countBranches(branchRunning) == 1; {
 		case hasWon:
 			a.chooseWinner(i)
 			return true, nil
 		case err != nil && !sqlerror.HasCode(err, pgerrcode.OutOfMemory):
 			return false, err
-		case err != nil && isAlone:
+		case err != nil && isOnlyBranch:
 			return true, a.eliminateBranch(b, err)
-		case err != nil || q.budget.discardCount > discardCount && !isAlone:
+		case err != nil || q.budget.discardCount > discardCount && !isOnlyBranch:
 			// Otherwise two branches could discard each other's replies forever.
 			a.stopBranch(b, branchDeferred)
 			return true, nil

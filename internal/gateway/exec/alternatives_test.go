@@ -74,17 +74,15 @@ func TestCompetingPlansOfManyRowsShareTheirRoundTrips(t *testing.T) {
 	require.LessOrEqual(t, d.storage.roundTripCount, 10)
 }
 
-func TestSortThatDoesNotFitGivesWayToTheIndexOrder(t *testing.T) {
+func TestPlanThatExceedsTheBudgetGivesWay(t *testing.T) {
 	d := newDoubleRead(t, 5000, getSmallPayload)
-	scan, columns := d.newLookup(secondaryLayout, newInt(0), 1, idColumn, rankColumn)
-	fetch, payloads := d.newLookup(primaryLayout, columns[0], 1, payloadColumn)
-	sorted := []plan.Step{scan, fetch, &plan.Sort{Keys: []plan.SortKey{{Column: plan.Column{Slot: columns[1].Slot, Type: types.Int8}}}}}
-	for fallbackCount := range 2 {
-		steps := []plan.Step{&plan.Alternatives{Branches: [][]plan.Step{sorted, {scan, fetch}}, FallbackCount: fallbackCount}}
-		d.requireReferenceResult(steps, Options{BudgetBytes: 64 << 10}, payloads[0])
-		require.Equal(t, 1, d.storage.planChangeCount)
-	}
-	steps := []plan.Step{&plan.Alternatives{Branches: [][]plan.Step{sorted, sorted}}}
-	_, err := d.run(d.compile(steps, payloads[0]), Options{BudgetBytes: 256 << 10})
+	// The positions of one input row cannot go to a temporary file.
+	longList, _ := d.newLookup(primaryLayout, newInt(0), 100_000)
+	fitting := []plan.Step{d.scan, d.fetch}
+	exceeding := append([]plan.Step{&plan.Nested{Kind: plan.First, Steps: []plan.Step{longList}}}, fitting...)
+	d.requireReferenceResult([]plan.Step{&plan.Alternatives{Branches: [][]plan.Step{exceeding, fitting}}}, Options{BudgetBytes: 64 << 10}, d.payload)
+	require.Equal(t, 1, d.storage.planChangeCount)
+	steps := []plan.Step{&plan.Alternatives{Branches: [][]plan.Step{exceeding, exceeding}}}
+	_, err := d.run(d.compile(steps, d.payload), Options{BudgetBytes: 256 << 10})
 	require.True(t, sqlerror.HasCode(err, pgerrcode.OutOfMemory), err)
 }

@@ -35,6 +35,8 @@ type budget struct {
 	admittedCount int
 	// unbufferedBytes is the limit less the output buffer and the capacity of the stages that are no lookups.
 	unbufferedBytes int
+	// workingBytes is the limit less what admission has reserved, and bufferedBytes what those stages use.
+	workingBytes, bufferedBytes int
 	// flowBytes sums that of the stages.
 	flowBytes int
 
@@ -47,6 +49,13 @@ type budget struct {
 	// discardReadAhead releases all that can be read again. discardCount counts its calls.
 	discardReadAhead func()
 	discardCount     int
+	// evictBuffers stops workers, and moves the rows of unfinished sorts to the temporary file.
+	evictBuffers func() error
+}
+
+func (b *budget) refuseSpeculation() error {
+	b.refusalCount++
+	return errSpeculationRefused
 }
 
 func (b *budget) addStage(isLookup bool) *stageMemory {
@@ -82,29 +91,23 @@ func (b *budget) admit(ctx context.Context, pool *MemoryPool, limitBytes, output
 	for _, m := range b.stages[:b.admittedCount] {
 		m.countCapacity(m.shareBytes)
 	}
+	b.workingBytes, b.bufferedBytes = limitBytes-b.capacityBytes, 0
 	b.updateReadAhead()
 	return pool.reserveMore(ctx, b.getPriority(0), b.capacityBytes, 0)
 }
 
 // getPriority returns the priority of a required reservation of byteCount more bytes.
 func (b *budget) getPriority(byteCount int) Priority {
-	if b.waitsForClient || b.capacityBytes+byteCount > b.pool.GetBriefBytes() {
+	if b.waitsForClient || b.capacityBytes+byteCount > b.pool.GetShortStatementBytes() {
 		return PriorityOrdinary
 	}
-	return PriorityBrief
+	return PriorityShortStatement
 }
 
 // close returns the query's memory to the pool.
 func (b *budget) close() {
 	b.pool.Release(b.capacityBytes)
 	b.capacityBytes = 0
-}
-
-// allowsRow bounds the one row that is being computed or sent, which the pool pays for outside the budget. The minimum admits
-// the old, new and returned values of any stored row.
-func (b *budget) allowsRow(rowBytes int) bool {
-	const minRowLimitBytes, usualRowLimitBytes, rowBytesPerBudgetByte = 16 << 20, 32 << 20, 4
-	return rowBytes <= max(b.limitBytes, minRowLimitBytes) || rowBytes <= min(rowBytesPerBudgetByte*b.limitBytes, usualRowLimitBytes)
 }
 
 // releaseUnusedCapacity returns to the pool what the stages hold beyond their usage and their shares.
@@ -120,5 +123,5 @@ func (b *budget) releaseUnusedCapacity() {
 func newBudgetError(neededBytes, limitBytes int) error {
 	return sqlerror.Newf(pgerrcode.OutOfMemory,
 		"query needs at least %d bytes, which exceeds ordex.query_memory_budget (%d bytes)", neededBytes, limitBytes).
-		WithHint("Raise ordex.query_memory_budget, or add an index that gives the requested order or grouping.")
+		WithHint("Raise ordex.query_memory_budget.")
 }

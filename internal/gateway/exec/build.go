@@ -6,6 +6,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/spill"
 )
 
 // buildPipeline creates the operators of stages, which start from outerRow.
@@ -17,14 +18,23 @@ func (q *Query) buildPipeline(outerRow *heldRow, stages []*stage) *pipeline {
 
 // appendOperators adds the operators of stages to p and returns the last.
 func (q *Query) appendOperators(p *pipeline, input operator, stages []*stage) operator {
-	for _, s := range stages {
-		input = q.buildOperator(p, input, s)
-		p.operators = append(p.operators, input)
-		if q.profiles != nil {
-			input = &rowCounter{operator: input, profile: q.getProfile(s)}
+	for len(stages) > 0 {
+		if s := stages[0].section; s != nil {
+			input, stages = q.appendSection(p, input, s), stages[len(s.stages):]
+		} else {
+			input, stages = q.appendOperator(p, input, stages[0]), stages[1:]
 		}
 	}
 	return input
+}
+
+func (q *Query) appendOperator(p *pipeline, input operator, s *stage) operator {
+	result := q.buildOperator(p, input, s)
+	p.operators = append(p.operators, result)
+	if q.profiles != nil {
+		return &rowCounter{operator: result, profile: q.getProfile(s)}
+	}
+	return result
 }
 
 func (q *Query) buildOperator(p *pipeline, input operator, s *stage) operator {
@@ -56,20 +66,21 @@ func (q *Query) buildOperator(p *pipeline, input operator, s *stage) operator {
 	case *plan.Nested:
 		return q.buildNested(p, input, s, s.depth+1, s.liveSlots)
 	case *plan.Distinct:
-		return &distinct{
-			operator: input, query: q, account: q.newAccount(s, memoryForRows),
-			runs: runDetector{key: rowKey{columns: step.Keys[:step.PresortedCount]}}, key: rowKey{columns: step.Keys[step.PresortedCount:]},
-			passes: distinctPasses{
-				hashPasses:     hashPasses{mayRepeatInput: step.MayRepeatInput && s.depth == 0},
-				inputOperators: slices.Clip(p.operators), bitAccount: q.newAccount(s, memoryForRows),
-			},
-		}
+		return q.buildCollect(input, s, step.Keys[:step.PresortedCount], &distinct{
+			query: q, stage: s, account: q.newSpillAccount(s), key: rowKey{columns: step.Keys[step.PresortedCount:]},
+		})
 	case *plan.Sort:
-		sort := q.buildCollect(p, input, s, getSortColumns(step.Keys[:step.PresortedCount]), q.buildSorter(s, step))
+		sort := q.buildCollect(input, s, getSortColumns(step.Keys[:step.PresortedCount]), q.buildSorter(s, step))
 		sort.runOrder = buildRunOrder(step.Keys[:step.PresortedCount])
 		return sort
 	case *plan.Aggregate:
-		return q.buildCollect(p, input, s, step.Keys[:step.PresortedCount], q.buildAggregator(s, step))
+		if step.EmitsPrefixes {
+			return q.buildPrefixAggregate(input, s, step)
+		}
+		if plan.ArePartitions(step.Calls) {
+			return q.buildCollect(input, s, step.Keys[:step.PresortedCount], q.buildPartitioner(s, step))
+		}
+		return q.buildCollect(input, s, step.Keys[:step.PresortedCount], q.buildAggregator(s, step))
 	}
 	return &expand{input: input, query: q, expansion: q.buildExpansion(s), inputRow: newHeldRow(s.liveSlots)}
 }
@@ -77,21 +88,26 @@ func (q *Query) buildOperator(p *pipeline, input operator, s *stage) operator {
 func (q *Query) buildExpansion(s *stage) expansion {
 	switch step := s.step.(type) {
 	case *plan.Lookup:
+		if step.Terms != nil {
+			return &termScan{fetcher: q.getFetcher(s), stage: s}
+		}
 		return &mergeExpansion{fetcher: q.getFetcher(s), spanAccount: q.newAccount(s, memoryForRows)}
 	case *plan.Values:
 		return &valuesExpansion{query: q, step: step}
 	case *plan.Generate:
-		return &generatorExpansion{query: q, step: step}
+		return &generatorExpansion{query: q, stage: s, step: step}
 	case *plan.MergeUnion:
 		return q.buildMergeUnion(s, step)
 	case *plan.HashJoin:
 		if step.IsSorted {
 			return q.buildMergeJoin(s, step)
 		}
-		return &hashJoinExpansion{table: q.getHashTable(s, step), probeKey: rowKey{columns: step.ProbeKeys}, locksRows: s.locksRows}
+		return &hashJoinExpansion{
+			table: q.getHashTable(s, step), cursor: spill.NewTableCursor(q.newSpillAccount(s)), probeKey: rowKey{columns: step.ProbeKeys}, locksRows: s.locksRows,
+		}
 	case *plan.SharedScan:
 		result := q.getSharedResult(s, step.Source)
-		return &sharedExpansion{result: result, slots: step.Slots, inputRow: newHeldRow(result.inputs.slots)}
+		return &sharedExpansion{result: result, cursor: result.rows.NewCursor(q.newSpillAccount(s)), slots: step.Slots, inputRow: newHeldRow(result.inputs.slots)}
 	case *plan.Nested:
 		return q.buildNestedExpansion(s, step)
 	case *plan.Iterate:
@@ -102,9 +118,9 @@ func (q *Query) buildExpansion(s *stage) expansion {
 	panic(fmt.Sprintf("no operator for the plan step %T", s.step))
 }
 
-func (q *Query) buildCollect(p *pipeline, input operator, s *stage, presorted []plan.Column, collector collector) *collect {
+func (q *Query) buildCollect(input operator, s *stage, presorted []plan.Column, collector collector) *collect {
 	return &collect{
-		input: input, query: q, depth: s.depth, collector: collector, inputOperators: slices.Clip(p.operators),
+		input: input, query: q, depth: s.depth, collector: collector,
 		runs: runDetector{key: rowKey{columns: presorted}}, heldRow: newHeldRow(s.liveSlots),
 	}
 }
@@ -123,13 +139,11 @@ func buildRunOrder(keys []plan.SortKey) *runOrder {
 
 func (q *Query) buildSorter(s *stage, step *plan.Sort) *sorter {
 	result := &sorter{
-		query: q, account: q.newAccount(s, memoryForRows), isPresorted: step.PresortedCount > 0, mayTruncate: step.MayTruncate,
-		keepsFirstRow: step.KeepsFirstRow, passes: sortPasses{mayRepeatInput: step.MayRepeatInput && s.depth == 0},
-		rows: rowBuffer{slots: s.liveSlots}, spare: rowBuffer{slots: s.liveSlots},
+		query: q, stage: s, step: step, account: q.newSpillAccount(s), rows: rowBuffer{slots: s.liveSlots}, spare: rowBuffer{slots: s.liveSlots},
 	}
 	for _, key := range step.Keys[step.PresortedCount:] {
 		result.keys = append(result.keys, sortKey{
-			SortKey: key, columnIndex: slices.Index(s.liveSlots, key.Slot), compare: types.GetComparator(key.Type), isIndexable: key.Type.CheckColumnType() == nil,
+			SortKey: key, columnIndex: slices.Index(s.liveSlots, key.Slot), compare: types.GetComparator(key.Type),
 		})
 	}
 	return result

@@ -136,7 +136,8 @@ func (f *fetcher) indexEntries(p *page, keyLength int, data []byte) {
 
 // settleCoalescedPage is settlePage for one span. The positions that it did not finish are requested again, one by one.
 func (f *fetcher) settleCoalescedPage(p *page) (dataBytes int, err error) {
-	c, span := &f.coalescing, p.batch.GetResult(0)
+	c, span := &f.coalescing, &f.result
+	p.batch.ReadResult(0, span)
 	c.entries = slices.Grow(c.entries[:0], maxKeysPerPosition*len(p.positions))[:maxKeysPerPosition*len(p.positions)]
 	defer clear(c.entries)
 	f.indexEntries(p, p.keyLength, span.Data)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
@@ -31,6 +32,8 @@ type stage struct {
 	locksRows bool
 	// takesSpareRows lets a Limit collect more candidates than it needs, in case some are locked.
 	takesSpareRows bool
+	// skippedRowCount is a decaying maximum of the locked rows that executions have passed.
+	skippedRowCount atomic.Int32
 	// inputSlots lists the earlier slots that an Alternatives, or a Nested with tasks, reads.
 	inputSlots []int
 	slotOrder  slotOrder
@@ -38,18 +41,22 @@ type stage struct {
 	sharedStages []*stage
 	// outputSlots lists the slots that the step or its children write, and that later steps read.
 	outputSlots []int
-	// keptSlots lists the slots that an Aggregate, a HashJoin or a MergeUnion keeps of each row.
+	// keptSlots lists the slots that an Aggregate, a Sort, a HashJoin or a MergeUnion keeps of each row.
 	keptSlots             []int
 	estimates             lookupEstimates
 	intersectionEstimates intersectionEstimates
 	// prefetchSource is the earlier lookup that starts the first reads of this one, or nil.
 	prefetchSource *stage
+	// section, unless nil, starts with this stage, and endedSection ends with it.
+	section, endedSection *section
 }
 
 // Compile checks that every slot of p is written once before it is read, and works out which slots
 // each step must keep.
 func Compile(p *plan.Plan) (*Program, error) {
-	c := compiler{slotOrder: make([]int, p.SlotCount), sharedStages: map[*plan.SharedQuery][]*stage{}}
+	c := compiler{slotOrder: make([]int, p.SlotCount+extraSlotCount), sharedStages: map[*plan.SharedQuery][]*stage{}}
+	// The number of a section's input row is an outer slot of all its groups.
+	c.slotOrder[len(c.slotOrder)-1] = -1
 	stages := c.compileSteps(p.Steps, []int{0}, 0)
 	if unwritten := c.analyzeLiveness(stages, p.Output); len(unwritten) > 0 && c.err == nil {
 		c.err = fmt.Errorf("plan reads slots %v before it writes them", unwritten)
@@ -121,6 +128,9 @@ func (c *compiler) compileSteps(steps []plan.Step, groupStarts []int, rootDepth 
 		}
 		stages = append(stages, s)
 	}
+	if len(groupStarts) == 1 && groupStarts[0] == 0 {
+		assignSections(stages)
+	}
 	return stages
 }
 
@@ -147,7 +157,14 @@ func (c *compiler) compileBranches(s *stage, branches [][]plan.Step) (commonSlot
 // analyzeLiveness sets the slot lists of stages, given the slots that are read after them, and returns
 // the slots that must be set before them.
 func (c *compiler) analyzeLiveness(stages []*stage, live []int) []int {
+	inputNumberSlot := len(c.slotOrder) - 1
 	for _, s := range slices.Backward(stages) {
+		if s.endedSection != nil {
+			if s.endedSection.isKeyOrdered {
+				live = append(slices.Clip(live), inputNumberSlot)
+			}
+			s.endedSection.outputSlots = s.slotOrder.sortSlots(live)
+		}
 		written := s.outputSlots
 		isWritten := func(slot int) bool { return slices.Contains(written, slot) }
 		passed := slices.DeleteFunc(slices.Clone(live), isWritten)
@@ -175,12 +192,16 @@ func (c *compiler) analyzeLiveness(stages []*stage, live []int) []int {
 			if outer := c.analyzeLiveness(s.children, appendColumnSlots(slices.Clone(s.keptSlots), step.BuildKeys)); len(outer) > 0 {
 				c.err = fmt.Errorf("the build side of a hash join reads the outer slots %v", outer)
 			}
-		case *plan.Aggregate:
+		case *plan.Aggregate, *plan.Sort:
 			s.keptSlots = s.slotOrder.sortSlots(passed)
 		}
 		live = s.slotOrder.sortSlots(append(passed, read...))
 		s.liveSlots, s.inputSlots = live, s.slotOrder.sortSlots(read)
 		s.outerSlotCounts = s.slotOrder.countOuterSlots(live, s.outerSlotCounts)
+		if s.section != nil && s.section.isKeyOrdered {
+			// The section writes inputNumberSlot, which sorts first.
+			live = live[1:]
+		}
 	}
 	return live
 }

@@ -129,7 +129,7 @@ func TestReadAheadIsNotFetchedAgainWhileATableGrows(t *testing.T) {
 	d := newDoubleRead(t, rowCount, getSmallPayload)
 	steps := []plan.Step{d.scan, d.fetch, &plan.Distinct{Keys: []plan.Column{{Slot: d.id.Slot, Type: types.Int8}}}}
 	halfFullPool := NewMemoryPool(64 << 20)
-	require.True(t, halfFullPool.TryReserve(PriorityBrief, 31<<20))
+	require.True(t, halfFullPool.TryReserve(PriorityShortStatement, 31<<20))
 	for _, options := range []Options{{BudgetBytes: 4 << 20}, {Pool: halfFullPool}} {
 		d.requireReferenceResult(steps, options, d.id)
 		require.Less(t, d.storage.keysRead, 2*rowCount*11/10)

@@ -28,16 +28,27 @@ func (c *cursor) take(f *fetcher, source *position) {
 		return
 	}
 	c.page = source.page
+	c.setEntries(source)
+	if source.hasMore {
+		c.resumeKey = append(c.resumeKey[:0], source.resumeKey...)
+	}
+	f.takeReply(source, c.resumeKey)
+}
+
+// takeFromSamePage is close and take for a complete reply that is in the cursor's page.
+func (c *cursor) takeFromSamePage(source *position) {
+	c.page.referenceCount--
+	c.setEntries(source)
+	source.state, source.page, source.data = positionDone, nil, nil
+}
+
+func (c *cursor) setEntries(source *position) {
 	if source.end == nil {
 		c.key, c.value = source.start, source.data
 		c.hasPoint = true
 	} else {
 		c.remaining, c.entryCount = source.data, 0
 	}
-	if source.hasMore {
-		c.resumeKey = append(c.resumeKey[:0], source.resumeKey...)
-	}
-	f.takeReply(source, c.resumeKey)
 }
 
 func countEntries(data []byte) (count int) {

@@ -5,75 +5,37 @@ import "crypto/sha256"
 // maxPlainKeyBytes is the longest key that a distinct remembers whole.
 const maxPlainKeyBytes = 96
 
-// distinct passes the first row of each key. It remembers the keys of the current run only.
+// distinct passes the first row of each key of a run on at once, until its table is full. Later keys follow at the end of the run.
 type distinct struct {
-	operator
 	query   *Query
-	account *account
-	runs    runDetector
+	stage   *stage
+	account spillAccount
 	key     rowKey
 	seen    keyTable
+	isFull  bool
 	// digest stands for a longer key. Its length tells it from every plain one.
-	digest [maxPlainKeyBytes + 1]byte
-	passes distinctPasses
+	digest   [maxPlainKeyBytes + 1]byte
+	overflow *groupOverflow
 }
 
-func (d *distinct) open(demand demand) {
-	d.passes.reset(&d.query.budget)
-	d.passes.hasLimit = demand.totalRows > 0
-	d.operator.open(demand.toEstimate())
-}
+func (d *distinct) open(output demand) demand { return output.toEstimate() }
 
-func (d *distinct) next(isRequired bool) (event, error) {
-	for {
-		e, err := d.operator.next(isRequired)
-		isEmitted := false
-		switch {
-		case err != nil:
-		case e == eventPending:
-			return e, nil
-		case e == eventRow:
-			isEmitted, err = d.addRow()
-		case d.passes.phase == phaseMarking:
-			err = d.startNextPass()
-		default:
-			err = d.checkRepeatedInput()
-			d.close()
-			return e, err
-		}
-		switch {
-		case err != nil && !d.tryRestartPass(err):
-			return eventPending, err
-		case err == nil && isEmitted:
-			d.passes.emittedCount++
-			return eventRow, nil
-		}
-	}
-}
-
-// addRow takes the shared row, and reports whether to emit it.
-func (d *distinct) addRow() (isEmitted bool, err error) {
-	if d.runs.startsRun(d.query.row) {
-		d.clearKeys()
-	}
+func (d *distinct) add() (isEmitted bool, err error) {
 	key := d.encodeKey()
-	if d.passes.phase != phaseStreaming {
-		return d.addRepeatedRow(key)
+	if !d.isFull {
+		_, byteCount := d.seen.add(key)
+		if byteCount > 0 {
+			d.isFull, err = d.account.reserveAllocated(byteCount)
+		}
+		return byteCount > 0, err
 	}
-	return d.addKey(key)
-}
-
-func (d *distinct) addKey(key []byte) (isAdded bool, err error) {
-	_, byteCount := d.seen.add(key)
-	switch p := &d.passes; {
-	case byteCount == 0:
+	if _, isSeen := d.seen.Find(key); isSeen {
 		return false, nil
-	case p.phase == phaseStreaming && p.hasLimit:
-		// The limit may still end the query within the budget, without reading the whole input.
-	case d.account.isNearBudget(byteCount) && d.tryNarrowPass():
-		return false, errPassAbandoned
 	}
-	return true, d.account.reserve(d.query.ctx, byteCount)
+	if d.overflow == nil {
+		d.overflow = d.query.newGroupOverflow(d.stage, d.key.columns, d.stage.liveSlots)
+	}
+	return false, d.overflow.addRow()
 }
 
 // encodeKey keeps the memory of a row independent of its width, which the planner does not know.
@@ -87,18 +49,32 @@ func (d *distinct) encodeKey() []byte {
 	return d.digest[:]
 }
 
-func (d *distinct) skipGroup(depth int) {
-	d.close()
-	d.operator.skipGroup(depth)
+func (d *distinct) finish(bool) (int, error) {
+	o := d.overflow
+	if o.isEmpty() {
+		return 0, nil
+	}
+	d.clearKeys()
+	err := o.visitGroups(func(isFirst bool) error {
+		if isFirst {
+			return o.addResult(o.groupNumber)
+		}
+		return nil
+	}, func() error { return nil })
+	return o.results.rowCount, err
 }
+
+func (d *distinct) emit(int) error { return d.overflow.results.readRow(d.query.row) }
 
 func (d *distinct) clearKeys() {
 	d.seen.Reset()
+	d.isFull = false
 	d.account.releaseAll()
 }
 
-func (d *distinct) close() {
+func (d *distinct) reset() {
 	d.clearKeys()
-	d.passes.phase, d.passes.emittedCount, d.passes.firstRowBits = phaseStreaming, 0, nil
-	d.passes.bitAccount.releaseAll()
+	d.overflow.close()
 }
+
+func (d *distinct) close() {}

@@ -11,7 +11,8 @@ import (
 // maxSpanParts is the largest number of ranges of one span that are read at once.
 const maxSpanParts = 256
 
-// maxParallelPartCount is the number of long parts that have requests of their own, and so can use a core each.
+// maxParallelPartCount is the number of long parts per store that have requests of their own, and so can use a core each.
+// The read-ahead holds only that many large replies in all.
 const maxParallelPartCount = 8
 
 const (
@@ -23,7 +24,8 @@ const (
 	// The bounds of the keys of a part whose reply is small. Between them it has an eighth of those read so far.
 	minPartKeyCount, maxPartKeyCount = 6 << 10, 128 << 10
 	// maxSpreadStoreCount is the size of a cluster up to which one zone has too few stores for the parts of a span.
-	maxSpreadStoreCount = 3 * maxParallelPartCount
+	maxSpreadStoreCount = zoneCount * maxParallelPartCount
+	zoneCount           = 3
 )
 
 // isSparseSpan reports whether the replies of a span keep stopping before their byte cap. Then its ranges
@@ -32,7 +34,7 @@ func isSparseSpan(span *position) bool { return span.pageCount >= 2 && span.need
 
 // recordStride precedes the move of the head's partial reply into the cursor.
 func (l *lookup) recordStride(head *position) {
-	l.stride = keyStride{}
+	l.stride = keyStride{wasLong: head.hasMore && l.stride.wasLong}
 	// A part that was a little too long is not divided again.
 	if head.backlog != nil || !head.hasMore || len(head.page.positions) > 1 || head.isStridePart && head.pageCount == 0 {
 		return
@@ -43,6 +45,7 @@ func (l *lookup) recordStride(head *position) {
 	}
 	if keyCount := head.page.batch.Stats().KeysRead; keyCount >= minStrideKeyCount {
 		l.stride = measureStride(*l.getResumeBound(head), head.resumeKey, keyCount, len(head.data))
+		l.stride.wasLong = true
 	}
 }
 
@@ -50,7 +53,7 @@ func (l *lookup) recordStride(head *position) {
 // those are small or are on many stores, and otherwise multiples of its stride.
 func (l *lookup) divideHead(head *position) (bool, error) {
 	stride := l.stride
-	l.stride = keyStride{}
+	l.stride = keyStride{wasLong: stride.wasLong}
 	// Numbers soon stop growing in width, so the next reply may have a distance.
 	if head.pageCount == 0 || stride.keyCount == 0 && !isSparseSpan(head) || stride.keyCount > 0 && stride.distance == 0 && head.pageCount <= maxStridePageCount {
 		return false, nil
@@ -76,8 +79,12 @@ func (l *lookup) divideHead(head *position) (bool, error) {
 	if len(boundaries) == 0 {
 		return false, nil
 	}
-	if stride.keyCount > 0 && l.query.storage.CountStores() <= maxSpreadStoreCount {
+	if (stride.wasLong || head.isStridePart) && l.query.storage.CountStores() <= maxSpreadStoreCount {
 		l.partKeyCount, l.partReplyBytes = maxPartKeyCount, l.getMaxPartBytes()
+		// Smaller reservations let more parts run at once.
+		if expectedBytes := l.query.receivedBytes * maxPartKeyCount / max(l.examinedKeyCount, 1); expectedBytes < l.partReplyBytes/8 {
+			l.partReplyBytes /= 4
+		}
 		return true, l.splitIntoStrideParts(head, boundaries)
 	}
 	return true, l.window.splitHead(head, boundaries, len(boundaries) < partCount && !l.sizer.isLazy)
@@ -156,7 +163,11 @@ func (l *lookup) continueParts() error {
 	if !c.isDivided || l.sizer.isLazy {
 		return nil
 	}
-	for i := c.headIndex + 1; i < len(c.positions) && activeCount < maxParallelPartCount-1; i++ {
+	storeCount := max(l.query.storage.CountStores(), 1)
+	if storeCount > maxSpreadStoreCount {
+		storeCount /= zoneCount
+	}
+	for i := c.headIndex + 1; i < len(c.positions) && activeCount < storeCount*maxParallelPartCount-1; i++ {
 		part := &c.positions[i]
 		if part.state == positionRequested {
 			// An error recurs when the query needs the position.

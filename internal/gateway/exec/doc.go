@@ -1,7 +1,7 @@
 // Package exec runs physical plans: in order, at one snapshot, within a memory budget.
 //
 // A query is a chain of operators over one shared row of slots. The caller's goroutine pulls rows
-// through the chain, and the package starts no goroutine of its own. No operator blocks: one whose
+// through the chain, and only large sorts and joins start others. No operator blocks: one whose
 // next row depends on a reply returns eventPending, after it has started whatever reads it can, and
 // Query.Next waits for a reply in one place. Reads of all stages therefore overlap, and a query
 // stops completely when its caller stops pulling (I16). A lookup that does not need the result of the
@@ -36,5 +36,6 @@
 // # Memory
 //
 // Every buffered byte, and the byte cap of every request in flight, is reserved in an account of the
-// query's budget, which draws on the gateway's MemoryPool (I14, I15).
+// query's budget, which draws on the gateway's MemoryPool (I14, I15). Operators that keep any number
+// of rows move them to a temporary file (package spill), and emit the same rows in the same order as without one.
 package exec

@@ -106,15 +106,25 @@ func (v *valuesExpansion) next(bool) (event, error) {
 
 type generatorExpansion struct {
 	statelessExpansion
-	query    *Query
-	step     *plan.Generate
-	iterator func(row []types.Datum) (bool, error)
+	query *Query
+	stage *stage
+	step  *plan.Generate
+	// partitions is created on first use, for a plan.PartitionScanner.
+	partitions *partitionReader
+	iterator   func(row []types.Datum) (bool, error)
 	// retainedBytes is the memory that iterator holds.
 	retainedBytes int
 }
 
 func (g *generatorExpansion) start() (err error) {
-	g.iterator, err = g.step.Generator.Start(g.query.context, g.query.row)
+	if scanner, isScanner := g.step.Generator.(plan.PartitionScanner); isScanner {
+		if g.partitions == nil {
+			g.partitions = &partitionReader{account: g.query.newSpillAccount(g.stage)}
+		}
+		g.iterator, err = scanner.StartWithReader(g.query.context, g.query.row, g.partitions)
+	} else {
+		g.iterator, err = g.step.Generator.Start(g.query.context, g.query.row)
+	}
 	g.retainedBytes = g.query.context.TakeRetainedBytes()
 	return err
 }
@@ -122,6 +132,9 @@ func (g *generatorExpansion) start() (err error) {
 func (g *generatorExpansion) stop() {
 	g.query.context.Hold(-g.retainedBytes)
 	g.iterator, g.retainedBytes = nil, 0
+	if g.partitions != nil {
+		g.partitions.close()
+	}
 }
 
 func (g *generatorExpansion) next(bool) (event, error) {

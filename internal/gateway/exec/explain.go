@@ -26,8 +26,19 @@ type ExecutionSummary struct {
 	PlanChangeCount int `json:"Plan Changes"`
 	PeakBytes       int `json:"Peak Memory Bytes"`
 	BudgetBytes     int `json:"Memory Budget Bytes"`
+	TempFileBytes   int `json:"Temporary File Bytes"`
+	WorkerCount     int `json:"Workers"`
 	// Milliseconds is set by the caller.
 	Milliseconds float64 `json:"Execution Time"`
+}
+
+// AddExecution adds the figures of another query of the same statement.
+func (s *ExecutionSummary) AddExecution(other *ExecutionSummary) {
+	s.KeyCount += other.KeyCount
+	s.RoundTripCount += other.RoundTripCount
+	s.PlanChangeCount += other.PlanChangeCount
+	s.TempFileBytes += other.TempFileBytes
+	s.PeakBytes = max(s.PeakBytes, other.PeakBytes)
 }
 
 // ExplainedStep is one step, or one branch of an Alternatives step.
@@ -70,7 +81,7 @@ func (q *Query) GetExplanation(hasEstimates bool) Explanation {
 	e := explainer{plan: q.program.plan, hasEstimates: hasEstimates, profiles: q.profiles}
 	return Explanation{Steps: e.explainStages(q.program.stages), ExecutionSummary: &ExecutionSummary{
 		KeyCount: q.keyCount, RoundTripCount: q.roundTripCount, PlanChangeCount: q.planChangeCount,
-		PeakBytes: q.budget.peakBytes, BudgetBytes: q.budget.limitBytes,
+		PeakBytes: q.budget.peakBytes, BudgetBytes: q.budget.limitBytes, TempFileBytes: q.tempFileBytes, WorkerCount: q.workerCount,
 	}}
 }
 
@@ -85,10 +96,6 @@ type explainer struct {
 func (e *explainer) explainStages(stages []*stage) []ExplainedStep {
 	steps := []ExplainedStep{}
 	for _, s := range stages {
-		if e.countShownBranches(s) == 1 {
-			steps = append(steps, e.explainStages(s.branches[0])...)
-			continue
-		}
 		steps = append(steps, ExplainedStep{})
 		step := &steps[len(steps)-1]
 		step.Title, step.Details = e.describeStep(s.step)
@@ -110,31 +117,12 @@ func (e *explainer) explainStages(stages []*stage) []ExplainedStep {
 	return steps
 }
 
-// countShownBranches leaves out the fallbacks, unless one has given the result.
-func (e *explainer) countShownBranches(s *stage) int {
-	step, hasBranches := s.step.(*plan.Alternatives)
-	if !hasBranches {
-		return 0
-	}
-	competitorCount := len(s.branches) - step.FallbackCount
-	if profile := e.profiles[s]; profile != nil && profile.winCounts[competitorCount] > 0 {
-		return len(s.branches)
-	}
-	return competitorCount
-}
-
 func (e *explainer) explainBranches(s *stage) (branches []ExplainedStep) {
-	if _, isUnion := s.step.(*plan.MergeUnion); isUnion {
-		for i, stages := range s.branches {
-			branches = append(branches, ExplainedStep{Title: fmt.Sprint("Branch ", i+1), Steps: e.explainStages(stages)})
-		}
-	}
-	for i, stages := range s.branches[:e.countShownBranches(s)] {
+	for i, stages := range s.branches {
 		branch := ExplainedStep{Title: fmt.Sprint("Plan ", i+1), Steps: e.explainStages(stages)}
-		if i >= len(s.branches)-s.step.(*plan.Alternatives).FallbackCount {
-			branch.Title += ", if memory is short"
-		}
-		if profile := e.profiles[s]; profile != nil {
+		if _, isUnion := s.step.(*plan.MergeUnion); isUnion {
+			branch.Title = fmt.Sprint("Branch ", i+1)
+		} else if profile := e.profiles[s]; profile != nil {
 			branch.ChosenCount = new(profile.winCounts[i])
 		}
 		branches = append(branches, branch)
@@ -154,6 +142,12 @@ func (e Explanation) FormatLines() (lines []string) {
 	lines = append(lines, fmt.Sprint("Round Trips: ", e.RoundTripCount))
 	if e.PlanChangeCount > 0 {
 		lines = append(lines, fmt.Sprint("Plan Changes: ", e.PlanChangeCount))
+	}
+	if e.WorkerCount > 0 {
+		lines = append(lines, fmt.Sprint("Workers: ", e.WorkerCount))
+	}
+	if e.TempFileBytes > 0 {
+		lines = append(lines, "Temporary File: "+formatBytes(e.TempFileBytes))
 	}
 	return append(lines, fmt.Sprintf("Peak Memory: %s of %s", formatBytes(e.PeakBytes), formatBytes(e.BudgetBytes)),
 		fmt.Sprintf("Execution Time: %.3f ms", e.Milliseconds))

@@ -74,6 +74,9 @@ func (e *explainer) describeStep(step plan.Step) (title string, details []string
 		if len(step.Keys) > 0 {
 			details = append([]string{"Group Key: " + e.describeColumns(step.Keys)}, e.describePresorted(step.Keys[:step.PresortedCount])...)
 		}
+		if plan.ArePartitions(step.Calls) {
+			return "Window Partitions: " + step.Calls[0].Function.Argument.String(), details
+		}
 		calls := joinDescriptions(step.Calls, func(call plan.AggregateCall) string { return call.Function.String() })
 		return strings.TrimSuffix("Aggregate: "+calls, ": "), details
 	}
@@ -84,6 +87,8 @@ func describeLookup(step *plan.Lookup) (title string, details []string) {
 	switch {
 	case step.MustExist:
 		title = "Fetch"
+	case step.Terms != nil:
+		title = "Inverted Index Scan"
 	case step.Merge:
 		title = "Merged Index Scan"
 	case len(step.Spans.GetInputSlots()) > 0:

@@ -6,6 +6,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/usage"
 )
 
 const (
@@ -26,9 +27,7 @@ type fetcher struct {
 	program   []byte
 	// hasProgram reports whether program is bound to this execution's parameters.
 	hasProgram bool
-	// keepsDuplicates reports that program is that of the step's PlainPushdown.
-	keepsDuplicates bool
-	replyBytes      int
+	replyBytes int
 	// examinedKeyCount counts the keys of this execution.
 	examinedKeyCount int
 	// partKeyCount is the expected size of a position with isStridePart, and partReplyBytes its byte cap.
@@ -40,17 +39,20 @@ type fetcher struct {
 	freeBatches freeList[batch]
 	// lastPositions maps the hash of a point to the index in its page of the last position that had it.
 	lastPositions *[2 * maxChunkPositions]uint16
+	// result is the one that settlePage is applying.
+	result kv.Result
 	// profile is nil unless the query is analyzed.
 	profile *stageProfile
 }
 
 func (f *fetcher) beginExecution() {
-	f.hasProgram, f.keepsDuplicates = false, false
+	f.hasProgram = false
 	f.examinedKeyCount = 0
 	f.replyBytes = int(f.estimates.replyBytes.Load())
 }
 
 func (f *fetcher) endExecution() {
+	f.countUsage()
 	// Small changes are not published, so that concurrent queries rarely write the shared cache line.
 	if published := int(f.estimates.replyBytes.Load()); 4*max(f.replyBytes-published, published-f.replyBytes) > published {
 		f.estimates.replyBytes.Store(int64(f.replyBytes))
@@ -61,19 +63,25 @@ func (f *fetcher) endExecution() {
 		p.positions, p.itemIndexes = resetSlice(p.positions), resetSlice(p.itemIndexes)
 	}
 	f.program = resetSlice(f.program)
-	f.coalescing = coalescing{}
+	f.coalescing, f.result = coalescing{}, kv.Result{}
+}
+
+func (f *fetcher) countUsage() {
+	switch step := f.step; {
+	case f.examinedKeyCount == 0 || step.IndexID == 0:
+	case step.MustExist:
+		usage.Add(step.IndexID, usage.FetchedRows, f.examinedKeyCount)
+	case step.IsTableScan:
+		usage.Add(step.IndexID, usage.TableScans, 1)
+		usage.Add(step.IndexID, usage.TableScanRows, f.examinedKeyCount)
+	default:
+		usage.Add(step.IndexID, usage.Scans, 1)
+		usage.Add(step.IndexID, usage.ScannedKeys, f.examinedKeyCount)
+	}
 }
 
 func (f *fetcher) bindProgram() (err error) {
-	pushdown := f.step.Pushdown
-	if f.step.DropsDuplicates && f.query.keepsDuplicates {
-		pushdown = f.step.PlainPushdown
-		if !f.keepsDuplicates {
-			// A request in flight may still read the buffer.
-			f.program, f.hasProgram, f.keepsDuplicates = nil, false, true
-		}
-	}
-	if !f.hasProgram && pushdown != nil {
+	if pushdown := f.step.Pushdown; !f.hasProgram && pushdown != nil {
 		f.program, err = pushdown.AppendProgram(f.program[:0], f.query.context)
 		f.hasProgram = err == nil
 	}
@@ -99,30 +107,8 @@ func (f *fetcher) request(positions []position, maxCount int, sizer *pageSizer, 
 	maxKeyCount := min(f.query.meter.getAllowance(isRequired), f.query.meter.getRequestKeyLimit())
 	isRequired = isRequired && !f.query.budget.isSpeculative
 	p := f.newPage()
-	replyBytes := min(f.replyBytes, sizer.spanByteLimit)
-	for i := 0; i < len(positions) && len(p.positions) < maxCount && len(p.positions)+p.spanCount*(minSpanKeyLimit-1) < maxKeyCount; i++ {
-		candidate := &positions[i]
-		if candidate.state != positionUnrequested || candidate.needsOwnPage() && len(p.positions) > 0 {
-			continue
-		}
-		replyBytes = max(replyBytes, int(candidate.neededBytes))
-		capBytes := replyBytes
-		if !candidate.needsOwnPage() {
-			capBytes = f.getPageBytes(len(p.positions)+1, replyBytes)
-		}
-		pageBytes := p.keyBytes + len(candidate.start) + len(candidate.end) + capBytes
-		// Later chunks can hold more than the read-ahead, which shrinks with the flow. The head must not fall to one position per page.
-		isIncluded := f.account.hasCapacity(pageBytes) ||
-			isRequired && (len(p.positions) == 0 || (f.step.Merge || len(p.positions) < efficientChunkPositions) && f.account.tryGrow(pageBytes))
-		if !isIncluded {
-			break
-		}
-		p.addPosition(candidate)
-		p.capBytes = capBytes
-		if candidate.needsOwnPage() {
-			break
-		}
-	}
+	p.selectPositions(positions, maxCount, maxKeyCount)
+	f.fitPage(p, min(f.replyBytes, sizer.spanByteLimit), isRequired)
 	if len(p.positions) == 1 {
 		p.capBytes = f.getSinglePageBytes(p, sizer, isRequired)
 	}
@@ -131,6 +117,49 @@ func (f *fetcher) request(positions []position, maxCount int, sizer *pageSizer, 
 		return false, nil
 	}
 	return true, f.startPage(p, sizer, maxKeyCount)
+}
+
+// selectPositions adds the first unrequested positions to p, within the limits of their number and of their keys.
+func (p *page) selectPositions(positions []position, maxCount, maxKeyCount int) {
+	for i := 0; i < len(positions) && len(p.positions) < maxCount && len(p.positions)+p.spanCount*(minSpanKeyLimit-1) < maxKeyCount; i++ {
+		switch candidate := &positions[i]; {
+		case candidate.state != positionUnrequested:
+		case !candidate.needsOwnPage():
+			p.addPosition(candidate)
+		case len(p.positions) == 0:
+			p.addPosition(candidate)
+			return
+		}
+	}
+}
+
+// fitPage sets the byte cap of p, and keeps only the first positions if there is no memory for all.
+func (f *fetcher) fitPage(p *page, replyBytes int, isRequired bool) {
+	if len(p.positions) == 0 || f.trySetByteCap(p, replyBytes, isRequired) {
+		return
+	}
+	candidates := p.positions
+	p.clearPositions()
+	for _, candidate := range candidates {
+		fitting := *p
+		if p.addPosition(candidate); !f.trySetByteCap(p, replyBytes, isRequired) {
+			*p = fitting
+			return
+		}
+	}
+}
+
+// trySetByteCap sets the byte cap for the positions of p, and reports whether there is memory for it.
+func (f *fetcher) trySetByteCap(p *page, replyBytes int, isRequired bool) bool {
+	positionCount := len(p.positions)
+	p.capBytes = max(replyBytes, p.neededBytes)
+	if !p.positions[0].needsOwnPage() {
+		p.capBytes = f.getPageBytes(positionCount, p.capBytes)
+	}
+	pageBytes := p.keyBytes + p.capBytes
+	// Later chunks can hold more than the read-ahead, which shrinks with the flow. The head must not fall to one position per page.
+	return f.account.hasCapacity(pageBytes) ||
+		isRequired && (positionCount == 1 || (f.step.Merge || positionCount <= efficientChunkPositions) && f.account.tryGrow(pageBytes))
 }
 
 // getSinglePageBytes returns the byte cap of a page of one position: large for a span that keeps
@@ -180,8 +209,9 @@ func (f *fetcher) settlePage(p *page) (dataBytes int, err error) {
 		return f.settleCoalescedPage(p)
 	}
 	sampleBytes, sampleCount := 0, 0
+	result := &f.result
 	for i, member := range p.positions {
-		result := p.batch.GetResult(int(p.itemIndexes[i]))
+		p.batch.ReadResult(int(p.itemIndexes[i]), result)
 		resultBytes := len(result.Data) + len(result.ResumeKey)
 		dataBytes += resultBytes
 		if member.page != p {
@@ -194,7 +224,7 @@ func (f *fetcher) settlePage(p *page) (dataBytes int, err error) {
 			sampleBytes += max(resultBytes, result.NeededBytes)
 			sampleCount++
 		}
-		f.settle(member, &result)
+		f.settle(member, result)
 	}
 	if sampleCount > 0 {
 		f.replyBytes = (f.replyBytes + sampleBytes/sampleCount) / 2

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/spill"
 )
 
 // The test table is (id bigint PRIMARY KEY, parent bigint, rank bigint, payload text), with an index on
@@ -119,7 +121,7 @@ func (b *planBuilder) newOperator(name string, left, right expr.Expr) expr.Expr 
 }
 
 func (b *planBuilder) compile(steps []plan.Step, output ...*expr.Column) *Program {
-	p := &plan.Plan{SlotCount: b.slotCount, Steps: steps}
+	p := &plan.Plan{SlotCount: b.slotCount, Steps: steps, IsParallelSafe: true}
 	for _, column := range output {
 		p.Output = append(p.Output, column.Slot)
 	}
@@ -156,6 +158,7 @@ func runProgram(ctx context.Context, t testing.TB, program *Program, s *fakeStor
 	if options.BudgetBytes == 0 {
 		options.BudgetBytes = 16 << 20
 	}
+	options.TempDirectory, options.TempFileLimitBytes = &spill.Directory{Path: os.TempDir(), LimitBytes: 4 << 30}, -1
 	reservedBytes := options.Pool.GetReservedBytes()
 	query, err := program.start(ctx, options, s)
 	require.NoError(t, err)
@@ -171,6 +174,8 @@ func runProgram(ctx context.Context, t testing.TB, program *Program, s *fakeStor
 	require.LessOrEqual(t, query.budget.peakBytes, options.BudgetBytes)
 	s.roundTripCount, s.planChangeCount = query.roundTripCount, query.planChangeCount
 	query.Close()
+	s.tempFileBytes, s.workerCount = query.tempFileBytes, query.workerCount
+	require.Zero(t, options.TempDirectory.GetUsedBytes())
 	require.Zero(t, query.budget.usedBytes)
 	require.Zero(t, s.openCount)
 	require.Equal(t, reservedBytes, options.Pool.GetReservedBytes())

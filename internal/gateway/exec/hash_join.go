@@ -2,13 +2,16 @@ package exec
 
 import (
 	"ordex.invalid/ordex.git/internal/base/keytable"
+	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/spill"
 )
 
 // hashTable keeps the rows of the build pipeline of a plan.HashJoin.
 type hashTable struct {
 	query    *Query
-	account  *account
+	stage    *stage
+	account  spillAccount
 	build    *pipeline
 	buildKey rowKey
 	isBuilt  bool
@@ -18,6 +21,9 @@ type hashTable struct {
 	rows       rowBuffer
 	// firstRows and lastRows have those of each key, and nextRows links the rows of a key in order.
 	firstRows, lastRows, nextRows []int32
+	// overflow, unless nil, has all rows instead. A build that locks rows has none, since it is probed while it grows.
+	overflow  *spill.Table
+	packedRow []byte
 	// userCount is the number of open expansions.
 	userCount, probeCount int
 	// err ended a build of which some rows may have been emitted.
@@ -29,7 +35,7 @@ const endOfChain = -1
 func (q *Query) getHashTable(s *stage, step *plan.HashJoin) *hashTable {
 	return getStageState(q, s, func() *hashTable {
 		return &hashTable{
-			query: q, account: q.newAccount(s, memoryForRows), build: q.buildPipeline(&heldRow{}, s.children),
+			query: q, stage: s, account: q.newSpillAccount(s), build: q.buildPipeline(&heldRow{}, s.children),
 			buildKey: rowKey{columns: step.BuildKeys}, rows: rowBuffer{slots: s.keptSlots}, mayRebuild: step.MayRebuild,
 		}
 	})
@@ -40,6 +46,9 @@ func (h *hashTable) addBuildRow() error {
 	if h.buildKey.hasNull(row) {
 		return nil
 	}
+	if h.overflow != nil {
+		return h.addOverflowRow(h.buildKey.encode(row))
+	}
 	rowIndex := int32(h.rows.rowCount)
 	index, keyBytes := h.keys.addRow(&h.buildKey, row)
 	if keyBytes > 0 {
@@ -49,7 +58,31 @@ func (h *hashTable) addBuildRow() error {
 	}
 	h.nextRows = append(h.nextRows, endOfChain)
 	const linkBytes = 12
-	return h.account.reserve(h.query.ctx, keyBytes+linkBytes+h.rows.appendRow(row))
+	isFull, err := h.account.reserveAllocated(keyBytes + linkBytes + h.rows.appendRow(row))
+	if !isFull || err != nil || h.stage.locksRows {
+		return err
+	}
+	return h.moveRowsToOverflow()
+}
+
+func (h *hashTable) addOverflowRow(key []byte) error {
+	h.packedRow = appendPackedSlots(h.packedRow[:0], h.query.row, h.rows.slots)
+	return h.overflow.Add(key, h.packedRow)
+}
+
+func (h *hashTable) moveRowsToOverflow() error {
+	q := h.query
+	h.overflow = spill.NewTable(&q.file, q.newSpillAccount(h.stage), q.newSpillAccount(h.stage))
+	defer h.clearRows()
+	for index, key := range h.keys.All() {
+		for rowIndex := h.firstRows[index]; rowIndex != endOfChain; rowIndex = h.nextRows[rowIndex] {
+			h.rows.restoreRow(int(rowIndex), q.row)
+			if err := h.addOverflowRow(key); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // maxSharedRowCount is the number of distinct rows that stay in the processor's cache.
@@ -81,6 +114,17 @@ func (h *hashTable) shareEqualRows() {
 	}
 }
 
+// shareWith returns a view of the built table that another goroutine can probe, and must not close.
+func (h *hashTable) shareWith(worker *Query) *hashTable {
+	view := *h
+	// Its probes write neither the dense array nor firstRows.
+	view.query, view.keys.dense, view.probeCount = worker, nil, h.rows.rowCount
+	if h.overflow != nil {
+		view.overflow = h.overflow.Share()
+	}
+	return &view
+}
+
 // discardReadAhead drops a table that no expansion has open. Its branch has lost, or a later task builds it again.
 func (h *hashTable) discardReadAhead() {
 	if h.userCount == 0 && (h.mayRebuild || h.probeCount == 0) {
@@ -89,14 +133,21 @@ func (h *hashTable) discardReadAhead() {
 	h.build.discardReadAhead()
 }
 
-func (h *hashTable) close() {
-	h.build.close()
+func (h *hashTable) clearRows() {
 	h.keys.Reset()
 	h.rows.close()
-	h.firstRows, h.lastRows = resetSlice(h.firstRows), resetSlice(h.lastRows)
-	h.nextRows, h.probeCount = resetSlice(h.nextRows), 0
-	h.isBuilt, h.err = false, nil
+	h.firstRows, h.lastRows, h.nextRows = resetSlice(h.firstRows), resetSlice(h.lastRows), resetSlice(h.nextRows)
 	h.account.releaseAll()
+}
+
+func (h *hashTable) close() {
+	h.build.close()
+	h.clearRows()
+	if h.overflow != nil {
+		h.overflow.Close()
+		h.overflow, h.packedRow = nil, nil
+	}
+	h.isBuilt, h.probeCount, h.err = false, 0, nil
 }
 
 // hashJoinExpansion emits the rows of a hashTable that match an input row.
@@ -104,6 +155,7 @@ type hashJoinExpansion struct {
 	table    *hashTable
 	probeKey rowKey
 	isProbed bool
+	cursor   spill.TableCursor
 	// matchRow is the next row to emit, but the last emitted one in nextLazily.
 	matchRow int32
 	// locksRows reports that the build locks its rows.
@@ -120,8 +172,12 @@ func (h *hashJoinExpansion) open(output demand) {
 	}
 }
 
-func (h *hashJoinExpansion) stop()  {}
-func (h *hashJoinExpansion) close() { h.table.userCount-- }
+func (h *hashJoinExpansion) stop() {}
+
+func (h *hashJoinExpansion) close() {
+	h.cursor.Close()
+	h.table.userCount--
+}
 
 func (h *hashJoinExpansion) start() error {
 	h.isProbed = false
@@ -135,12 +191,18 @@ func (h *hashJoinExpansion) next(isRequired bool) (_ event, err error) {
 	t := h.table
 	if !t.isBuilt {
 		t.isBuilt, err = t.query.drainShared(t.build, isRequired, t.addBuildRow)
+		if t.isBuilt && t.overflow != nil {
+			err = t.overflow.Finish()
+		}
 		if err != nil {
 			t.close()
 		}
 		if !t.isBuilt {
 			return eventPending, err
 		}
+	}
+	if t.overflow != nil {
+		return h.nextInOverflow()
 	}
 	row := t.query.row
 	if !h.isProbed {
@@ -158,6 +220,23 @@ func (h *hashJoinExpansion) next(isRequired bool) (_ event, err error) {
 	}
 	t.rows.restoreRow(int(h.matchRow), row)
 	h.matchRow = t.nextRows[h.matchRow]
+	return eventRow, nil
+}
+
+func (h *hashJoinExpansion) nextInOverflow() (event, error) {
+	t := h.table
+	if !h.isProbed {
+		h.isProbed = true
+		t.probeCount++
+		if err := h.cursor.Find(t.overflow, h.probeKey.encode(t.query.row)); err != nil {
+			return eventPending, err
+		}
+	}
+	packed, hasRow, err := h.cursor.Next()
+	if !hasRow {
+		return eventQueryEnd, err
+	}
+	types.UnpackInto(t.query.row, t.rows.slots, packed, 0)
 	return eventRow, nil
 }
 

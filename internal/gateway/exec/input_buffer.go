@@ -18,6 +18,22 @@ func (b *bufferedInput) record(e event, err error) {
 	b.isEnded, b.err = err != nil || e == eventQueryEnd, err
 }
 
+// take is next and record. An error ends the input.
+func (b *bufferedInput) take(isRequired bool) event {
+	e, err := b.next(isRequired)
+	if b.record(e, err); err != nil {
+		return eventQueryEnd
+	}
+	return e
+}
+
+// skipToEnd is skipGroup at depth 0, for a caller that supplies the end once isEnded is set. It drops the error of a skipped row.
+func (b *bufferedInput) skipToEnd() {
+	if b.err = nil; !b.isEnded {
+		b.skipGroup(0)
+	}
+}
+
 // skipUnbufferedRows is skipGroup for a group whose end the caller has not buffered. It reports whether the
 // caller must supply the ends of that group and of the enclosing ones, because an error beyond the LIMIT
 // took their turn.

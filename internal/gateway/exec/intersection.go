@@ -40,7 +40,7 @@ const (
 )
 
 // intersection runs a plan.HashJoin with a FilterKeyCount. It passes all rows on until that has cost more than reading
-// the other index will, in this execution or in the mean of the earlier ones. See journal/index-intersection.md.
+// the other index will, in this execution or in the mean of the earlier ones. See journal/decisions/index-intersection.md.
 type intersection struct {
 	operator
 	query   *Query

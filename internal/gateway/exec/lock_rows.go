@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A batch has minSpareLockRows more rows than are needed, in case those are locked, and four times as
+	// A batch has minSpareLockRows more rows than are needed or than recent executions have skipped, and four times as
 	// many after each batch that was not enough.
 	minSpareLockRows = 32
 	maxLockRows      = 1024
@@ -23,7 +23,10 @@ type lockRows struct {
 	input   bufferedInput
 	limit   *limit
 	account *account
-	// minSpareCount is minSpareLockRows or 0.
+	stage   *stage
+	// skippedCount counts the rows of the current group that were unavailable.
+	skippedCount int
+	// minSpareCount is that of a group's first batch.
 	spareCount, minSpareCount int
 	// lockedCount is the number of locked rows of the current group after its OFFSET. While later steps may stop early,
 	// only a required pull raises it above allowedCount.
@@ -43,11 +46,8 @@ func (q *Query) buildLimit(p *pipeline, input operator, s *stage, step *plan.Lim
 	result := &limit{input: input, query: q, step: step, depth: s.depth, isCorrelated: len(appendExpressionSlots(nil, step.Count, step.Offset)) > 0}
 	if step.Locker != nil {
 		locker := &lockRows{
-			input: bufferedInput{operator: input}, limit: result, account: q.newAccount(s, memoryForRows),
+			input: bufferedInput{operator: input}, limit: result, stage: s, account: q.newAccount(s, memoryForRows),
 			candidates: rowBuffer{slots: s.liveSlots}, heldRow: newHeldRow(s.liveSlots),
-		}
-		if s.takesSpareRows {
-			locker.minSpareCount = minSpareLockRows
 		}
 		result.input, p.operators = locker, append(p.operators, locker)
 	}
@@ -55,6 +55,9 @@ func (q *Query) buildLimit(p *pipeline, input operator, s *stage, step *plan.Lim
 }
 
 func (l *lockRows) open(rows demand) {
+	if l.stage.takesSpareRows {
+		l.minSpareCount = min(minSpareLockRows+int(l.stage.skippedRowCount.Load()), maxLockRows)
+	}
 	l.heldEvent, l.spareCount = eventPending, l.minSpareCount
 	l.beginGroup()
 	if l.limit.step.Locker.MaySkipRows() {
@@ -70,7 +73,7 @@ func (l *lockRows) open(rows demand) {
 // beginGroup allows the locks that later steps are expected to need. allowedCount stays 0 if they read all rows.
 func (l *lockRows) beginGroup() {
 	output := l.limit.outputDemand
-	l.lockedCount, l.allowedCount = 0, cmp.Or(output.groupRows, output.exactRows)
+	l.lockedCount, l.skippedCount, l.allowedCount = 0, 0, cmp.Or(output.groupRows, output.exactRows)
 }
 
 func (l *lockRows) next(isRequired bool) (event, error) {
@@ -166,6 +169,8 @@ func (l *lockRows) lockCandidates() error {
 	if neededCount > 0 && len(indexes) == neededCount {
 		l.triedCount = indexes[neededCount-1] + 1
 	}
+	l.skippedCount += l.triedCount - start - len(indexes)
+	l.stage.skippedRowCount.Store(max(int32(min(l.skippedCount, maxLockRows)), l.stage.skippedRowCount.Load()*15/16))
 	// The rows of the OFFSET do not reach later steps.
 	l.lockedCount += len(indexes) - int(min(l.limit.rowsToSkip, int64(len(indexes))))
 	return nil

@@ -68,8 +68,22 @@ func TestLongSpanIsReadInParallelParts(t *testing.T) {
 			}
 			require.True(t, slices.Equal(expected, rows))
 			require.Equal(t, longRowCount, s.keysRead)
-			require.Equal(t, maxParallelPartCount, s.peakInFlightCount)
+			require.Greater(t, s.peakInFlightCount, maxParallelPartCount)
+			require.LessOrEqual(t, s.peakInFlightCount, s.CountStores()*maxParallelPartCount)
 		}
+	}
+}
+
+func TestRangesAreSpreadOverReplicasAfterAShortReply(t *testing.T) {
+	t.Parallel()
+	s, b := newLongStorage(1), &planBuilder{t: t}
+	scan, columns := b.newTableScan(idColumn)
+	program := b.compile([]plan.Step{scan}, columns...)
+	for s.rangeEntryCount = 5000; s.rangeEntryCount < 11_000; s.rangeEntryCount += 500 {
+		s.spreadKeyCount = 0
+		_, err := runProgram(t.Context(), t, program, s, Options{}, allRows)
+		require.NoError(t, err)
+		require.Greater(t, s.spreadKeyCount, longRowCount*3/4, "ranges of %d entries", s.rangeEntryCount)
 	}
 }
 
@@ -130,7 +144,7 @@ func (passingFilter) AppendProgram(program []byte, _ *expr.Context) ([]byte, err
 func (passingFilter) HasFilter() bool      { return true }
 func (passingFilter) HasAggregation() bool { return false }
 
-func TestPassesGiveTheRowsOfALargeBudget(t *testing.T) {
+func TestSpillingStepsGiveTheRowsOfALargeBudget(t *testing.T) {
 	t.Parallel()
 	s, b := newLongStorage(4), &planBuilder{t: t}
 	scan, columns := b.newTableScan(idColumn, rankColumn, payloadColumn)
@@ -146,35 +160,22 @@ func TestPassesGiveTheRowsOfALargeBudget(t *testing.T) {
 	distinctCall, distinctCount := newCall("count", payload, true)
 	key := plan.Column{Slot: rank.Slot, Type: types.Int8}
 	for name, test := range map[string]struct {
-		newStep func(mayRepeatInput bool) plan.Step
-		output  []*expr.Column
+		step   plan.Step
+		output []*expr.Column
 	}{
-		"groups": {func(mayRepeatInput bool) plan.Step {
-			return &plan.Aggregate{Keys: []plan.Column{key}, Calls: []plan.AggregateCall{rowCountCall, maxCall}, MayRepeatInput: mayRepeatInput}
-		}, []*expr.Column{rank, rowCount, maxPayload}},
-		"distinct values": {func(mayRepeatInput bool) plan.Step {
-			return &plan.Aggregate{Calls: []plan.AggregateCall{rowCountCall, distinctCall}, MayRepeatInput: mayRepeatInput}
-		}, []*expr.Column{rowCount, distinctCount}},
-		"distinct rows": {func(mayRepeatInput bool) plan.Step {
-			return &plan.Distinct{Keys: []plan.Column{{Slot: payload.Slot, Type: payload.Type()}}, MayRepeatInput: mayRepeatInput}
-		}, columns},
-		"sort": {func(mayRepeatInput bool) plan.Step {
-			return &plan.Sort{Keys: []plan.SortKey{{Column: key, Descending: true}}, MayRepeatInput: mayRepeatInput}
-		}, columns},
+		"groups":          {&plan.Aggregate{Keys: []plan.Column{key}, Calls: []plan.AggregateCall{rowCountCall, maxCall}}, []*expr.Column{rank, rowCount, maxPayload}},
+		"distinct values": {&plan.Aggregate{Calls: []plan.AggregateCall{rowCountCall, distinctCall}}, []*expr.Column{rowCount, distinctCount}},
+		"distinct rows":   {&plan.Distinct{Keys: []plan.Column{{Slot: payload.Slot, Type: payload.Type()}}}, columns},
+		"sort":            {&plan.Sort{Keys: []plan.SortKey{{Column: key, Descending: true}}}, columns},
 	} {
-		singlePass := b.compile([]plan.Step{scan, test.newStep(false)}, test.output...)
-		expected, err := runProgram(t.Context(), t, singlePass, s, Options{BudgetBytes: 64 << 20}, allRows)
+		program := b.compile([]plan.Step{scan, test.step}, test.output...)
+		expected, err := runProgram(t.Context(), t, program, s, Options{BudgetBytes: 128 << 20}, allRows)
 		require.NoError(t, err)
-		options := Options{BudgetBytes: minMultiPassBudgetBytes}
-		_, err = runProgram(t.Context(), t, singlePass, s, options, allRows)
-		require.True(t, sqlerror.HasCode(err, pgerrcode.OutOfMemory), "%s: %v", name, err)
-		rows, err := runProgram(t.Context(), t, b.compile([]plan.Step{scan, test.newStep(true)}, test.output...), s, options, allRows)
+		require.Zero(t, s.tempFileBytes, name)
+		rows, err := runProgram(t.Context(), t, program, s, Options{BudgetBytes: 1 << 20}, allRows)
 		require.NoError(t, err, name)
-		if name == "groups" {
-			slices.Sort(expected)
-			slices.Sort(rows)
-		}
+		require.Positive(t, s.tempFileBytes, name)
 		require.True(t, slices.Equal(expected, rows), name)
-		require.Less(t, s.keysRead, 8*longRowCount, name)
+		require.Less(t, s.keysRead, 2*longRowCount, name)
 	}
 }

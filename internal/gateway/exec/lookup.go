@@ -42,6 +42,45 @@ func (l *lookup) open(demand demand) {
 func hasStoreFilter(step *plan.Lookup) bool { return step.Pushdown != nil && step.Pushdown.HasFilter() }
 
 func (l *lookup) next(isRequired bool) (event, error) {
+	if !l.cursor.advance() && !l.advanceWithinPage() {
+		if e, err := l.advanceToNextPage(isRequired); e != eventRow {
+			return e, err
+		}
+	}
+	row := l.query.row
+	l.emittedRowCount++
+	l.window.chunks[0].rows.restoreRow(l.cursorRowIndex, row)
+	if partial := l.step.Partial; partial != nil {
+		row[partial.Slot] = l.cursor.takePartial()
+	}
+	l.scratch = l.scratch[:0]
+	return eventRow, l.step.Decoder.Decode(l.cursor.key, l.cursor.value, row, &l.scratch)
+}
+
+// advanceWithinPage moves the cursor over the positions that its page has completed, up to one with an entry, and
+// reports whether there was one. So a lookup decides what to read once per page, and not once per row.
+func (l *lookup) advanceWithinPage() bool {
+	if l.cursor.page == nil || l.extent != nil {
+		return false
+	}
+	for c := l.window.chunks[0]; c.headIndex < len(c.positions) && !c.isDivided; {
+		head := &c.positions[c.headIndex]
+		hasEntries := head.state == positionReady && head.page == l.cursor.page && !head.hasMore
+		if head.backlog != nil || !hasEntries && head.state != positionDone {
+			break
+		}
+		l.finishHead(head)
+		if hasEntries {
+			l.cursorRowIndex = int(head.rowIndex)
+			l.cursor.takeFromSamePage(head)
+			return l.cursor.advance()
+		}
+	}
+	return false
+}
+
+// advanceToNextPage returns eventRow once the cursor has an entry.
+func (l *lookup) advanceToNextPage(isRequired bool) (event, error) {
 	for !l.cursor.advance() {
 		l.cursor.close(l.fetcher)
 		head, err := l.findHead(isRequired)
@@ -67,14 +106,7 @@ func (l *lookup) next(isRequired bool) (event, error) {
 			return eventPending, err
 		}
 	}
-	row := l.query.row
-	l.emittedRowCount++
-	l.window.chunks[0].rows.restoreRow(l.cursorRowIndex, row)
-	if partial := l.step.Partial; partial != nil {
-		row[partial.Slot] = l.cursor.takePartial()
-	}
-	l.scratch = l.scratch[:0]
-	return eventRow, l.step.Decoder.Decode(l.cursor.key, l.cursor.value, row, &l.scratch)
+	return eventRow, nil
 }
 
 // findHead returns the head position, or nil if the input has nothing to give yet.
@@ -221,6 +253,10 @@ func (l *lookup) extendWindow() bool {
 		return false
 	}
 	l.window.packLastChunk(min(efficientChunkPositions, l.sizer.maxPositionLimit))
+	// An input row cannot be discarded like a page, so it must leave the head memory for a reply of the same size.
+	if l.account.totalBytes+2*l.window.lastRowBytes > l.account.readAheadBytes {
+		return false
+	}
 	chunkCount := len(l.window.chunks)
 	return !l.input.isEnded && chunkCount < maxWindowChunks && l.hasCapacityForPage() &&
 		(chunkCount < shallowWindowChunks || l.query.hasWaitedFor(minDeepWindowWaitShare)) && l.addChunk(false)
@@ -297,6 +333,7 @@ func (l *lookup) close() {
 	l.cursor.close(l.fetcher)
 	l.extent.releaseProbes()
 	l.extent, l.emittedRowCount = nil, 0
+	l.stride = keyStride{}
 	roundTrip, maxRetainedCount := l.query.longestWait, maxRetainedElements
 	if l.sizer.isConcurrent {
 		roundTrip, maxRetainedCount = sharedRoundTripTime, maxRetainedTaskPositions

@@ -183,26 +183,13 @@ func TestTopNSortFitsWhereAFullSortDoesNot(t *testing.T) {
 	d := newDoubleRead(t, 10000, getSmallPayload)
 	steps := []plan.Step{d.scan, d.fetch, &plan.Sort{Keys: []plan.SortKey{{Column: plan.Column{Slot: d.id.Slot, Type: types.Int8}}}}}
 	_, err := d.run(d.compile(steps, d.id, d.payload), Options{BudgetBytes: 256 << 10})
-	require.True(t, sqlerror.HasCode(err, pgerrcode.OutOfMemory), err)
+	require.NoError(t, err)
+	require.Positive(t, d.storage.tempFileBytes)
 
 	rows, err := d.run(d.compile(append(steps, &plan.Limit{Count: newInt(2)}), d.id, d.payload), Options{BudgetBytes: 256 << 10})
 	require.NoError(t, err)
 	require.Equal(t, []string{"0 0xxxxxxx/101 ", "1 1xxxxxxx/101 "}, rows)
-}
-
-func TestTruncatedSortServesItsFirstRowsAndThenFails(t *testing.T) {
-	d := newDoubleRead(t, 10000, getSmallPayload)
-	sort := &plan.Sort{Keys: []plan.SortKey{{Column: plan.Column{Slot: d.id.Slot, Type: types.Int8}}}, MayTruncate: true}
-	runFrom := func(firstID int) ([]string, error) {
-		filter := &plan.Filter{Predicate: d.newOperator(">=", d.id, newInt(firstID))}
-		steps := []plan.Step{d.scan, sort, d.fetch, filter, &plan.Limit{Count: newInt(2)}}
-		return d.run(d.compile(steps, d.id), Options{BudgetBytes: 128 << 10})
-	}
-	rows, err := runFrom(100)
-	require.NoError(t, err)
-	require.Equal(t, []string{"100 ", "101 "}, rows)
-	_, err = runFrom(9000)
-	require.True(t, sqlerror.HasCode(err, pgerrcode.OutOfMemory), err)
+	require.Zero(t, d.storage.tempFileBytes)
 }
 
 func TestLeftJoinBatchesKeysAcrossRows(t *testing.T) {

@@ -60,7 +60,7 @@ type memoExpansion struct {
 
 func (m *memoExpansion) start() error {
 	t := m.table
-	t.key = appendIdentityKey(t.key[:0], m.query.row, m.inputSlots)
+	t.key = appendPackedSlots(t.key[:0], m.query.row, m.inputSlots)
 	m.entry, m.emittedCount = t.entries[string(t.key)], 0
 	if m.entry != nil && (m.entry.isComplete || m.entry.isRecording) {
 		t.missCount = 0

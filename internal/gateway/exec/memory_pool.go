@@ -9,7 +9,9 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"ordex.invalid/ordex.git/internal/base/invariant"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
 const (
@@ -34,8 +36,8 @@ const (
 	PriorityOrdinary Priority = 6
 	// PrioritySmall is for small buffers, such as the writes of a checkout.
 	PrioritySmall Priority = 7
-	// PriorityBrief is for small statements that finish without waiting for their client.
-	PriorityBrief Priority = 8
+	// PriorityShortStatement is for small statements that finish without waiting for their client.
+	PriorityShortStatement Priority = 8
 )
 
 // MemoryPool is the memory that all sessions of a gateway share (P4).
@@ -48,7 +50,8 @@ type MemoryPool struct {
 	waiters    []*memoryWaiter
 	hasWaiters atomic.Bool
 	// grantCounts counts the waiting reservations of each priority that have succeeded.
-	grantCounts [PriorityBrief + 1]atomic.Int64
+	grantCounts         [PriorityShortStatement + 1]atomic.Int64
+	shortStatementWaits wait.Meter
 }
 
 type memoryWaiter struct {
@@ -62,11 +65,11 @@ type memoryWaiter struct {
 func NewMemoryPool(limitBytes int64) *MemoryPool { return &MemoryPool{limitBytes: limitBytes} }
 
 func (p *MemoryPool) getCeilingBytes(priority Priority) int64 {
-	return p.limitBytes * int64(priority) / int64(PriorityBrief)
+	return p.limitBytes * int64(priority) / int64(PriorityShortStatement)
 }
 
-// GetBriefBytes returns how much one purpose of a statement may reserve with PriorityBrief.
-func (p *MemoryPool) GetBriefBytes() int { return max(1<<20, int(p.limitBytes/256)) }
+// GetShortStatementBytes returns how much one purpose of a statement may reserve with PriorityShortStatement.
+func (p *MemoryPool) GetShortStatementBytes() int { return max(1<<20, int(p.limitBytes/256)) }
 
 // Reserve takes byteCount bytes with PriorityOrdinary. If they do not become free in time, it returns SQLSTATE 53000.
 func (p *MemoryPool) Reserve(ctx context.Context, byteCount int) error {
@@ -126,6 +129,9 @@ func (p *MemoryPool) addWaiter(waiter *memoryWaiter) bool {
 func (p *MemoryPool) waitForGrant(ctx context.Context, waiter *memoryWaiter) bool {
 	if !p.addWaiter(waiter) {
 		return false
+	}
+	if waiter.priority == PriorityShortStatement {
+		defer func(startTime time.Time) { p.shortStatementWaits.Record(time.Since(startTime), 1) }(time.Now())
 	}
 	// A release may have missed the waiter.
 	p.grantWaiters()
@@ -190,8 +196,16 @@ func (p *MemoryPool) TryReserveSpare(byteCount int) bool {
 	return p.TryReserve(PrioritySpare, byteCount)
 }
 
+// getSpareBytes returns what PrioritySpare can still reserve. It is negative if more than its share is reserved.
+func (p *MemoryPool) getSpareBytes() int {
+	return int(p.getCeilingBytes(PrioritySpare) - p.GetReservedBytes())
+}
+
 // Release returns byteCount reserved bytes to the pool.
 func (p *MemoryPool) Release(byteCount int) {
+	if invariant.Enabled {
+		invariant.Check(int64(byteCount) <= p.reservedBytes.Load(), "I16", "%d bytes are released without a reservation", byteCount)
+	}
 	p.reservedBytes.Add(-int64(byteCount))
 	if p.hasWaiters.Load() {
 		p.grantWaiters()
@@ -200,6 +214,9 @@ func (p *MemoryPool) Release(byteCount int) {
 
 // GetReservedBytes returns the number of bytes that are reserved now.
 func (p *MemoryPool) GetReservedBytes() int64 { return p.reservedBytes.Load() }
+
+// GetShortStatementWaits returns the meter of the reservations with PriorityShortStatement that have had to wait.
+func (p *MemoryPool) GetShortStatementWaits() *wait.Meter { return &p.shortStatementWaits }
 
 // GetLimitBytes returns the size of the pool.
 func (p *MemoryPool) GetLimitBytes() int64 { return p.limitBytes }

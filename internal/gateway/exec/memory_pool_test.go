@@ -16,7 +16,7 @@ import (
 func TestReservationWaitsForARelease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := NewMemoryPool(100)
-		require.True(t, pool.TryReserve(PriorityBrief, 100))
+		require.True(t, pool.TryReserve(PriorityShortStatement, 100))
 		result := make(chan error, 1)
 		go func() { result <- pool.Reserve(t.Context(), 60) }()
 		synctest.Wait()
@@ -30,7 +30,7 @@ func TestReservationWaitsForARelease(t *testing.T) {
 func TestReservationIsRefusedAfterTheTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := NewMemoryPool(100)
-		require.True(t, pool.TryReserve(PriorityBrief, 50))
+		require.True(t, pool.TryReserve(PriorityShortStatement, 50))
 		require.True(t, sqlerror.HasCode(pool.Reserve(t.Context(), 51), pgerrcode.InsufficientResources))
 		require.EqualValues(t, 50, pool.GetReservedBytes())
 	})
@@ -40,7 +40,7 @@ func TestReadAheadLeavesHalfOfThePool(t *testing.T) {
 	pool := NewMemoryPool(100)
 	require.True(t, pool.TryReserveSpare(50))
 	require.False(t, pool.TryReserveSpare(1))
-	require.NoError(t, pool.reserveMore(t.Context(), PriorityBrief, 50, 0))
+	require.NoError(t, pool.reserveMore(t.Context(), PriorityShortStatement, 50, 0))
 }
 
 func TestWaitingReservationDoesNotBlockBriefOnes(t *testing.T) {
@@ -51,7 +51,7 @@ func TestWaitingReservationDoesNotBlockBriefOnes(t *testing.T) {
 		go func() { result <- pool.Reserve(t.Context(), 1) }()
 		synctest.Wait()
 		require.True(t, pool.TryReserve(PrioritySmall, 10))
-		require.True(t, pool.TryReserve(PriorityBrief, 10))
+		require.True(t, pool.TryReserve(PriorityShortStatement, 10))
 		require.True(t, sqlerror.HasCode(<-result, pgerrcode.InsufficientResources))
 	})
 }

@@ -15,10 +15,13 @@ type mergeExpansion struct {
 	*fetcher
 	// spanAccount holds the positions and cursors, so that they do not take the memory of their replies.
 	spanAccount *account
-	sizer       pageSizer
-	spans       plan.Spans
-	positions   []position
-	cursors     []cursor
+	spanBytes   int
+	// peerCount is the number of other merges that share the fetcher's memory for one input row.
+	peerCount int
+	sizer     pageSizer
+	spans     plan.Spans
+	positions []position
+	cursors   []cursor
 	// extents has those of the spans of a competing plan, if it has so few.
 	extents [8]*spanExtent
 	// order is a heap of the indexes of the cursors that have an entry.
@@ -41,6 +44,10 @@ func (m *mergeExpansion) start() error {
 	if err := m.step.Spans.AppendSpans(m.query.context, m.query.row, &m.spans); err != nil {
 		return err
 	}
+	return m.startSpans()
+}
+
+func (m *mergeExpansion) startSpans() error {
 	spanCount := len(m.spans.List)
 	if spanCount == 0 {
 		return nil
@@ -50,7 +57,7 @@ func (m *mergeExpansion) start() error {
 	if err := m.spanAccount.reserve(m.query.ctx, byteCount); err != nil {
 		return err
 	}
-	m.sizer = m.newSizer(spanCount)
+	m.spanBytes, m.sizer = byteCount, m.newSizer(spanCount)
 	m.continuationLimit, m.lastStarvedIndex = 0, -1
 	for i, span := range m.spans.List {
 		start, end := m.spans.GetBounds(span)
@@ -65,7 +72,7 @@ func (m *mergeExpansion) start() error {
 func (m *mergeExpansion) newSizer(spanCount int) pageSizer {
 	// With only one entry, a span would be starved by the first row that it gives.
 	const minRowLimit, typicalEntryBytes = 2, 48
-	s := pageSizer{spanByteLimit: min(maxSpanPageBytes, m.account.readAheadBytes/3/spanCount)}
+	s := pageSizer{spanByteLimit: min(maxSpanPageBytes, m.account.readAheadBytes/3/spanCount/(m.peerCount+1))}
 	// Without a row limit, the first spans of a page would take the byte cap of the others.
 	s.maxRowLimit = max(s.spanByteLimit/typicalEntryBytes, minRowLimit)
 	s.spanByteLimit = s.maxRowLimit * typicalEntryBytes
@@ -79,6 +86,14 @@ func (m *mergeExpansion) newSizer(spanCount int) pageSizer {
 }
 
 func (m *mergeExpansion) next(isRequired bool) (event, error) {
+	if e, err := m.advanceEntry(isRequired); e != eventRow {
+		return e, err
+	}
+	return eventRow, m.decodeEntry()
+}
+
+// advanceEntry is next without setting the slots.
+func (m *mergeExpansion) advanceEntry(isRequired bool) (event, error) {
 	if m.hasEmitted {
 		m.hasEmitted = false
 		if first := m.order[0]; m.cursors[first].advance() {
@@ -94,9 +109,14 @@ func (m *mergeExpansion) next(isRequired bool) (event, error) {
 	if len(m.order) == 0 {
 		return eventQueryEnd, nil
 	}
+	m.hasEmitted = true
+	return eventRow, nil
+}
+
+func (m *mergeExpansion) decodeEntry() error {
 	first := &m.cursors[m.order[0]]
-	m.hasEmitted, m.scratch = true, m.scratch[:0]
-	return eventRow, m.step.Decoder.Decode(first.key, first.value, m.query.row, &m.scratch)
+	m.scratch = m.scratch[:0]
+	return m.step.Decoder.Decode(first.key, first.value, m.query.row, &m.scratch)
 }
 
 // feedStarvedSpans moves the starved spans that have an entry to the heap, drops those that have
@@ -183,7 +203,8 @@ func (m *mergeExpansion) stop() {
 		extent.releaseProbes()
 	}
 	clear(m.extents[:])
-	m.spanAccount.releaseAll()
+	m.spanAccount.release(m.spanBytes)
+	m.spanBytes = 0
 	if cap(m.spans.List) > maxRetainedElements {
 		m.spans = plan.Spans{}
 	}

@@ -3,12 +3,12 @@ package exec
 import (
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/spill"
 )
 
 // mergeJoinExpansion is a plan.HashJoin with IsSorted.
 type mergeJoinExpansion struct {
 	query   *Query
-	account *account
 	build   *pipeline
 	compare types.Comparator
 	// buildRow is the last row of build, with its key first, if hasBuildRow is set. No input row has consumed it.
@@ -18,17 +18,19 @@ type mergeJoinExpansion struct {
 	// key is that of the last input row with one. matches has its rows, and isComplete reports that they are all there.
 	key          types.Datum
 	keyBytes     []byte
-	matches      rowBuffer
+	matches      *rowList
+	cursor       spill.ListCursor
 	isComplete   bool
 	isProbeNull  bool
 	emittedCount int
 }
 
 func (q *Query) buildMergeJoin(s *stage, step *plan.HashJoin) expansion {
+	matches := q.newRowList(s, s.keptSlots)
 	return &mergeJoinExpansion{
-		query: q, account: q.newAccount(s, memoryForRows), build: q.buildPipeline(&heldRow{}, s.children),
+		query: q, build: q.buildPipeline(&heldRow{}, s.children),
 		compare: types.GetComparator(step.BuildKeys[0].Type), buildRow: newHeldRow(append([]int{step.BuildKeys[0].Slot}, s.keptSlots...)),
-		probeSlot: step.ProbeKeys[0].Slot, matches: rowBuffer{slots: s.keptSlots},
+		probeSlot: step.ProbeKeys[0].Slot, matches: matches, cursor: matches.NewCursor(q.newSpillAccount(s)),
 	}
 }
 
@@ -52,8 +54,8 @@ func (m *mergeJoinExpansion) start() error {
 	if order != 0 {
 		m.keyBytes = m.keyBytes[:0]
 		m.key, m.isComplete = probe.CopyTo(&m.keyBytes), false
-		m.matches.reset()
-		m.account.releaseAll()
+		m.cursor.Close()
+		m.matches.Clear()
 	}
 	return nil
 }
@@ -62,25 +64,23 @@ func (m *mergeJoinExpansion) next(isRequired bool) (event, error) {
 	if m.isProbeNull {
 		return eventQueryEnd, nil
 	}
-	if err := m.collectMatches(isRequired); !m.isComplete {
-		return eventPending, err
+	if m.emittedCount == m.matches.GetLength() {
+		return m.readMatch(isRequired)
 	}
-	if m.emittedCount == m.matches.rowCount {
-		return eventQueryEnd, nil
-	}
-	m.matches.restoreRow(m.emittedCount, m.query.row)
+	packed, err := m.cursor.Read(m.emittedCount)
+	types.UnpackInto(m.query.row, m.matches.slots, packed, 0)
 	m.emittedCount++
-	return eventRow, nil
+	return eventRow, err
 }
 
-// collectMatches advances build beyond the current key, unless it has to wait.
-func (m *mergeJoinExpansion) collectMatches(isRequired bool) error {
+// readMatch emits the next row of build that has the current key, and keeps it for later input rows.
+func (m *mergeJoinExpansion) readMatch(isRequired bool) (event, error) {
 	row := m.query.row
 	for !m.isComplete {
 		if !m.hasBuildRow && !m.isEnded {
 			e, err := m.build.root.next(isRequired)
 			if err != nil || e == eventPending {
-				return err
+				return eventPending, err
 			}
 			m.hasBuildRow, m.isEnded = e == eventRow, e != eventRow
 			m.buildRow.save(row)
@@ -93,12 +93,11 @@ func (m *mergeJoinExpansion) collectMatches(isRequired bool) error {
 		m.hasBuildRow = m.hasBuildRow && m.isComplete
 		if order == 0 {
 			m.buildRow.restore(row)
-			if err := m.account.reserve(m.query.ctx, m.matches.appendRow(row)); err != nil {
-				return err
-			}
+			m.emittedCount++
+			return eventRow, m.matches.appendRow(row)
 		}
 	}
-	return nil
+	return eventQueryEnd, nil
 }
 
 func (m *mergeJoinExpansion) discardReadAhead() { m.build.discardReadAhead() }
@@ -108,6 +107,6 @@ func (m *mergeJoinExpansion) close() {
 	clear(m.buildRow.values)
 	m.hasBuildRow, m.isEnded = false, false
 	m.key, m.keyBytes = types.Null, resetSlice(m.keyBytes)
+	m.cursor.Close()
 	m.matches.close()
-	m.account.releaseAll()
 }

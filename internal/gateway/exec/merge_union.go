@@ -24,7 +24,7 @@ type unionInput struct {
 func (q *Query) buildMergeUnion(s *stage, step *plan.MergeUnion) expansion {
 	result := &mergeUnionExpansion{query: q, inputRow: newHeldRow(s.inputSlots)}
 	for i, key := range step.Keys {
-		result.keys = append(result.keys, sortKey{SortKey: key, columnIndex: i, compare: types.GetComparator(key.Type), isIndexable: key.Type.CheckColumnType() == nil})
+		result.keys = append(result.keys, sortKey{SortKey: key, columnIndex: i, compare: types.GetComparator(key.Type)})
 	}
 	for _, stages := range s.branches {
 		result.inputs = append(result.inputs, unionInput{pipeline: q.buildPipeline(&result.inputRow, stages), head: newHeldRow(s.keptSlots)})

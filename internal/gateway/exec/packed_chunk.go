@@ -12,7 +12,7 @@ import (
 
 // Over a slow network, a query's speed is the number of rows that its budget can hold for a round trip. Nothing looks at
 // a chunk between its request and its turn as the first one, so it spends that time serialized, in a third of the
-// memory. See journal/export.md.
+// memory. See journal/decisions/export.md.
 
 const (
 	// minPackingBytes is the least read-ahead in which packing gains more than the memory that unpacking needs.

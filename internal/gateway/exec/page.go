@@ -30,7 +30,9 @@ type page struct {
 	referenceCount     int
 	keyBytes, capBytes int
 	spanCount          int
-	isInFlight         bool
+	// neededBytes is the greatest of the positions.
+	neededBytes int
+	isInFlight  bool
 	// isCoalesced reports that one span covers all positions, whose keys have keyLength bytes and numbers from firstKeyNumber on.
 	isCoalesced    bool
 	keyLength      int
@@ -81,12 +83,17 @@ func (l *freeList[Value]) truncate(maxCount int) {
 
 func (f *fetcher) newPage() *page {
 	p := f.freePages.take()
-	*p = page{positions: p.positions[:0], itemIndexes: p.itemIndexes[:0]}
+	p.clearPositions()
 	return p
+}
+
+func (p *page) clearPositions() {
+	*p = page{positions: p.positions[:0], itemIndexes: p.itemIndexes[:0]}
 }
 
 func (p *page) addPosition(member *position) {
 	p.positions = append(p.positions, member)
+	p.neededBytes = max(p.neededBytes, int(member.neededBytes))
 	p.keyBytes += len(member.start) + len(member.end)
 	if member.end != nil {
 		p.spanCount++

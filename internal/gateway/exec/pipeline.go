@@ -1,5 +1,7 @@
 package exec
 
+import "ordex.invalid/ordex.git/internal/data/types"
+
 // pipeline is a chain of operators that can be opened and closed many times in one query.
 type pipeline struct {
 	root      operator
@@ -52,6 +54,8 @@ func (q *Query) pullShared(p *pipeline, expectedRowCount int, isRequired bool, a
 	}
 	defer func(wasConcurrent bool) { q.isConcurrent = wasConcurrent }(q.isConcurrent)
 	q.isConcurrent = false
+	// Both the caller and p may be in a section.
+	defer func(number types.Datum) { q.row[q.getInputNumberSlot()] = number }(q.row[q.getInputNumberSlot()])
 	defer q.meter.markShared(q.meter.getKeyCount())
 	if !p.isOpen {
 		p.open(demand{totalRows: expectedRowCount, groupRows: expectedRowCount})

@@ -47,6 +47,13 @@ func (p *stageProfile) addBatch(batch kv.Stats) {
 	r.StoreCount = max(r.StoreCount, batch.StoresTouched)
 }
 
+func (p *stageProfile) merge(other *stageProfile) {
+	r := other.reads
+	p.addBatch(kv.Stats{KeysRead: r.KeyCount, Requests: r.RequestCount, Hedges: r.HedgeCount, Retries: r.RetryCount, CacheHits: r.CacheHitCount, StoresTouched: r.StoreCount})
+	p.reads.BatchCount += r.BatchCount - 1
+	p.rowCount += other.rowCount
+}
+
 func (p *stageProfile) describe(s *stage, step *ExplainedStep) {
 	step.ActualRows = &p.rowCount
 	peakBytes := 0

@@ -121,8 +121,8 @@ func (c *concurrentExpand) addProgress(p *progress) {
 }
 
 func (c *collect) addProgress(p *progress) {
-	switch {
-	case c.depth > 0 || len(c.runs.key.columns) > 0:
+	switch _, isDistinct := c.collector.(*distinct); {
+	case isDistinct || c.depth > 0 || len(c.runs.key.columns) > 0:
 	case c.heldEvent == eventPending:
 		p.isBlocking = true
 		if passedFraction := float64(p.passedRowCount) / float64(max(p.neededRowCount, 1)); passedFraction > p.fraction {

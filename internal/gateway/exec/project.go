@@ -36,8 +36,8 @@ func (v *computedValues) evaluate(q *Query, expressions []expr.Expr, slots []int
 		if rowBytes < max(v.heldBytes, expr.MinCountedBytes) {
 			continue
 		}
-		if !q.budget.allowsRow(rowBytes) {
-			return newBudgetError(rowBytes, q.budget.limitBytes)
+		if err := q.context.CheckRowSize(rowBytes); err != nil {
+			return err
 		}
 		q.context.Hold(rowBytes - v.heldBytes)
 		v.heldBytes = rowBytes

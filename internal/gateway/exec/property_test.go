@@ -122,7 +122,7 @@ func (g *planGenerator) addAlternatives(steps []plan.Step) []plan.Step {
 	if g.variation == nil || g.variation.IntN(3) > 0 {
 		return steps
 	}
-	step := &plan.Alternatives{FallbackCount: g.variation.IntN(4) / 3}
+	step := &plan.Alternatives{}
 	for range 2 + g.variation.IntN(2) {
 		scan, columns := g.newLookup(secondaryLayout, newInt(0), g.variation.IntN(4), rankColumn)
 		sort := &plan.Sort{Keys: []plan.SortKey{{Column: plan.Column{Slot: columns[0].Slot, Type: types.Int8}}}}
@@ -175,7 +175,7 @@ func TestRandomPlansMatchReference(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { checkRandomPlan(t, seed, rand.New(rand.NewPCG(seed, 1)), outcomes) })
 	}
 	t.Log(outcomes)
-	for _, outcome := range []string{"complete", "over budget", "injected failure", "stalled", "second row", "plan change"} {
+	for _, outcome := range []string{"complete", "over budget", "injected failure", "stalled", "second row", "plan change", "temporary file", "workers"} {
 		require.Positive(t, outcomes[outcome], outcome)
 	}
 }
@@ -218,7 +218,7 @@ func checkRandomPlan(t *testing.T, seed uint64, variation *rand.Rand, outcomes m
 		if attempt > 0 {
 			options = Options{
 				BudgetBytes: 1024 << random.IntN(12), MaxBatchRows: random.IntN(2) * (1 + random.IntN(8)), Analyze: random.IntN(8) == 0,
-				Pool: NewMemoryPool(1 << 30),
+				Pool: NewMemoryPool(1 << 30), Workers: NewWorkerPool(4),
 			}
 			s.splitProbability = random.Float64() * float64(random.IntN(2)) / 2
 		}
@@ -226,7 +226,7 @@ func checkRandomPlan(t *testing.T, seed uint64, variation *rand.Rand, outcomes m
 		s.rangeEntryCount = attempt % 2 * (1 + int(seed)%3)
 		switch attempt {
 		case 4:
-			require.True(t, options.Pool.TryReserve(PriorityBrief, 1<<29))
+			require.True(t, options.Pool.TryReserve(PriorityShortStatement, 1<<29))
 		case 5:
 			s.failingBatch = 1 + random.IntN(6)
 		case 6:
@@ -250,6 +250,8 @@ func checkRandomPlan(t *testing.T, seed uint64, variation *rand.Rand, outcomes m
 			require.NoError(t, err, description)
 			require.Len(t, actual, len(expected), description)
 			outcomes["complete"]++
+			outcomes["workers"] += min(s.workerCount, 1)
+			outcomes["temporary file"] += min(s.tempFileBytes, 1)
 		default:
 			require.NoError(t, err, description)
 		}

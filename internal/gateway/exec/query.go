@@ -4,9 +4,11 @@ import (
 	"context"
 	"time"
 
+	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/spill"
 )
 
 // cancelCheckInterval is the number of units of work between two checks of the context.
@@ -23,6 +25,11 @@ type Options struct {
 	Pool    *MemoryPool
 	// BudgetBytes limits the memory of the query.
 	BudgetBytes int
+	// TempDirectory receives the rows that exceed the budget, up to TempFileLimitBytes unless that is negative.
+	TempDirectory      *spill.Directory
+	TempFileLimitBytes int64
+	// Workers, unless nil, lets a long query read in key order, and in several goroutines.
+	Workers *WorkerPool
 	// MaxBatchRows limits the keys of a request and the entries of a reply. Zero is automatic.
 	MaxBatchRows int
 	// Analyze collects the figures that Query.GetExplanation returns.
@@ -48,6 +55,9 @@ type Query struct {
 	ctx     context.Context
 	context *expr.Context
 	budget  budget
+	file    spill.File
+	// partitionStores lists those that have rows.
+	partitionStores []*partitionStore
 	// row is the shared row of slots.
 	row      []types.Datum
 	output   []types.Datum
@@ -60,8 +70,6 @@ type Query struct {
 	// isConcurrent is set while one of several tasks runs. hasSharedBatch reports that such a task has
 	// requested a page that is not sent yet.
 	isConcurrent, hasSharedBatch bool
-	// keepsDuplicates makes each Lookup with DropsDuplicates use its PlainPushdown.
-	keepsDuplicates bool
 	// passNumber counts the passes over such tasks.
 	passNumber int
 	// meter is that of the competing branch that is running, or nil.
@@ -82,6 +90,11 @@ type Query struct {
 	err             error
 	// waitTime sums the waits, of which the first began at firstWaitStart after clockOrigin.
 	waitTime, firstWaitStart time.Duration
+	parallelEnds             []*parallelEnd
+	// workerCount is the size of the largest workerGroup so far.
+	workerCount int
+	// tempFileBytes is set by Close.
+	tempFileBytes int
 	// profiles is nil unless Options.Analyze is set.
 	profiles map[*stage]*stageProfile
 }
@@ -107,7 +120,8 @@ func (p *Program) start(ctx context.Context, options Options, storage storage) (
 	q.context = options.Context
 	q.receivedBytes, q.longestWait = 0, 0
 	q.keyCount, q.roundTripCount, q.planChangeCount = 0, 0, 0
-	q.spreadPartCount, q.keepsDuplicates = 0, false
+	q.spreadPartCount, q.workerCount = 0, 0
+	q.file.Directory, q.file.LimitBytes = options.TempDirectory, options.TempFileLimitBytes
 	q.waitTime = 0
 	q.isEnded, q.err = false, nil
 	for _, f := range q.fetchers {
@@ -118,15 +132,31 @@ func (p *Program) start(ctx context.Context, options Options, storage storage) (
 	return q, nil
 }
 
-func (p *Program) newQuery(isAnalyzed bool) *Query {
-	q := &Query{program: p, row: make([]types.Datum, p.plan.SlotCount), output: make([]types.Datum, len(p.plan.Output))}
+func (p *Program) allocateQuery(isAnalyzed bool) *Query {
+	q := &Query{program: p, row: make([]types.Datum, p.plan.SlotCount+extraSlotCount), output: make([]types.Datum, len(p.plan.Output)), statesByKey: map[any]any{}}
 	if isAnalyzed {
 		q.profiles = map[*stage]*stageProfile{}
 	}
-	q.statesByKey = map[any]any{}
-	q.pipeline = q.buildPipeline(&heldRow{}, p.stages)
-	q.budget.admittedCount, q.budget.discardReadAhead = len(q.budget.stages), q.discardReadAhead
+	q.budget.discardReadAhead, q.budget.evictBuffers = q.discardReadAhead, q.evictBuffers
 	return q
+}
+
+func (p *Program) newQuery(isAnalyzed bool) *Query {
+	q := p.allocateQuery(isAnalyzed)
+	q.pipeline = q.buildPipeline(&heldRow{}, p.stages)
+	q.budget.admittedCount = len(q.budget.stages)
+	return q
+}
+
+func (q *Query) stopWorkers() {
+	for _, end := range q.parallelEnds {
+		end.returnToLocalStages()
+	}
+}
+
+func (q *Query) evictBuffers() error {
+	q.stopWorkers()
+	return q.file.EvictSorters()
 }
 
 // Next returns the next row, which is valid until the next call. It returns a nil row only after the
@@ -158,24 +188,30 @@ func (q *Query) Next(ctx context.Context) ([]types.Datum, error) {
 func (q *Query) MarkWaitingForClient() { q.budget.waitsForClient = true }
 
 func (q *Query) fillOutput() error {
-	rowBytes := 0
-	for i, slot := range q.program.plan.Output {
-		q.output[i] = q.row[slot]
-		rowBytes += len(q.output[i].Bytes())
+	row, slots, rowBytes := q.row, q.program.plan.Output, 0
+	output := q.output[:len(slots)]
+	for i, slot := range slots {
+		value := row[slot]
+		output[i] = value
+		rowBytes += value.Length()
 	}
-	if !q.budget.allowsRow(rowBytes) {
-		return newBudgetError(rowBytes, q.budget.limitBytes)
-	}
-	return nil
+	return q.context.CheckRowSize(rowBytes)
 }
 
 func (q *Query) wait() error {
+	return q.observeWait(func() error { return q.storage.Wait(q.ctx) })
+}
+
+func (q *Query) observeWait(block func() error) error {
 	if observer := q.options.WaitObserver; observer != nil {
 		observer.BeginWait()
 		defer observer.EndWait()
 	}
 	start := time.Since(clockOrigin)
-	err := q.storage.Wait(q.ctx)
+	err := block()
+	if q.isBulk() {
+		wait.RestartBulkSlice(q.ctx)
+	}
 	duration := time.Since(clockOrigin) - start
 	if q.waitTime == 0 {
 		q.firstWaitStart = start
@@ -211,7 +247,16 @@ func (q *Query) countWork() error {
 	return q.checkCanceled()
 }
 
+// isBulk reports whether the query has done far more work than a page.
+func (q *Query) isBulk() bool {
+	return q.receivedBytes > bulkThresholdBytes || q.keyCount > bulkThresholdKeyCount
+}
+
+// checkCanceled is also where a large query gives way to pages.
 func (q *Query) checkCanceled() error {
+	if q.isBulk() {
+		wait.PauseBulkWork(q.ctx)
+	}
 	if q.ctx.Err() != nil {
 		return context.Cause(q.ctx)
 	}
@@ -221,13 +266,13 @@ func (q *Query) checkCanceled() error {
 // Close abandons the reads in flight and releases the query's memory (I16). Only GetExplanation may follow,
 // and only if Options.Analyze was set. It returns the number of keys that stores have examined.
 func (q *Query) Close() (keyCount int) {
-	q.pipeline.close()
-	for _, state := range q.states {
-		state.close()
+	q.stopWorkers()
+	q.closeOperators()
+	for _, store := range q.partitionStores {
+		store.Close()
 	}
-	for _, f := range q.fetchers {
-		f.endExecution()
-	}
+	q.partitionStores, q.tempFileBytes = nil, int(q.file.GetSizeBytes())
+	q.file.Close()
 	keyCount = q.keyCount
 	q.context.StopCaching()
 	q.budget.close()
@@ -241,4 +286,14 @@ func (q *Query) Close() (keyCount int) {
 		q.program.idleQueries.Put(q)
 	}
 	return keyCount
+}
+
+func (q *Query) closeOperators() {
+	q.pipeline.close()
+	for _, state := range q.states {
+		state.close()
+	}
+	for _, f := range q.fetchers {
+		f.endExecution()
+	}
 }

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/data/types"
@@ -66,8 +67,8 @@ func (r *recursion) findIteration(inputIndex, rowNumber int, isRequired bool) (i
 func (r *recursion) addIteration() error {
 	progress := &r.progress[r.runningIndex]
 	releasedBytes := len(progress.previous.Bytes())
-	progress.rowIndexes = append(progress.rowIndexes, r.rows.rowCount)
+	progress.rowIndexes = append(progress.rowIndexes, r.rows.GetLength())
 	progress.previous = r.query.row[r.step.Value].Clone()
 	r.account.release(releasedBytes)
-	return r.account.reserve(r.query.ctx, r.rows.appendRow(r.query.row)+rowIndexBytes+len(progress.previous.Bytes()))
+	return cmp.Or(r.addRow(), r.account.reserve(r.query.ctx, rowIndexBytes+len(progress.previous.Bytes())))
 }

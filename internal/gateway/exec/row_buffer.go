@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"slices"
 	"unsafe"
 
 	"ordex.invalid/ordex.git/internal/data/types"
@@ -23,14 +24,17 @@ type rowBuffer struct {
 
 // appendRow copies the slots of row and returns the number of bytes that the copy occupies.
 func (b *rowBuffer) appendRow(row []types.Datum) int {
-	byteCount := len(b.slots) * datumBytes
-	for _, slot := range b.slots {
+	slots, start := b.slots, len(b.datums)
+	byteCount := len(slots) * datumBytes
+	b.datums = slices.Grow(b.datums, len(slots))[:start+len(slots)]
+	copies := b.datums[start:][:len(slots)]
+	for i, slot := range slots {
 		datum := row[slot]
 		if datum.IsBytes() {
-			byteCount += len(datum.Bytes())
+			byteCount += datum.Length()
 			datum = types.NewBytes(b.copyBytes(datum.Bytes()))
 		}
-		b.datums = append(b.datums, datum)
+		copies[i] = datum
 	}
 	b.rowCount++
 	return byteCount

@@ -24,8 +24,8 @@ func (k *rowKey) encode(row []types.Datum) []byte {
 	return k.buffer
 }
 
-// appendIdentityKey appends bytes that are equal only for identical values of slots. Unlike a rowKey, it tells 1.0 from 1.00.
-func appendIdentityKey(key []byte, row []types.Datum, slots []int) []byte {
+// appendPackedSlots appends the values of slots. Unlike a rowKey, the bytes tell 1.0 from 1.00.
+func appendPackedSlots(key []byte, row []types.Datum, slots []int) []byte {
 	for _, slot := range slots {
 		key = row[slot].AppendPacked(key)
 	}

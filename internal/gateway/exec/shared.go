@@ -1,6 +1,11 @@
 package exec
 
-import "ordex.invalid/ordex.git/internal/gateway/plan"
+import (
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/spill"
+)
 
 // sharedResult holds the rows of a plan.SharedQuery for all its scans.
 type sharedResult struct {
@@ -14,12 +19,14 @@ type sharedResult struct {
 	keys   keyTable
 	inputs rowBuffer
 	// rows holds the rows of input i from rowStarts[i] up to rowStarts[i+1]. Inputs are evaluated in order.
-	rows      rowBuffer
+	rows      *rowList
 	rowStarts []int
 	// recursion is set for a recursive query, and replaces rowStarts.
 	recursion *recursion
 	// locksRows reports that the evaluation must not run ahead of a scan that may stop early.
 	locksRows bool
+	// hasCompleteScan reports that a scan reads all rows of its input.
+	hasCompleteScan bool
 	// err ended an evaluation, whose rows are therefore incomplete.
 	err error
 }
@@ -30,7 +37,7 @@ func (q *Query) getSharedResult(s *stage, source *plan.SharedQuery) *sharedResul
 		inputSlots := appendColumnSlots(nil, source.Inputs)
 		result := &sharedResult{
 			query: q, account: q.newAccount(s, memoryForRows), rowStarts: []int{0}, locksRows: s.locksRows,
-			inputRow: newHeldRow(inputSlots), inputs: rowBuffer{slots: inputSlots}, rows: rowBuffer{slots: source.Outputs},
+			inputRow: newHeldRow(inputSlots), inputs: rowBuffer{slots: inputSlots}, rows: q.newRowList(s, source.Outputs),
 		}
 		if step, isIteration := source.Steps[0].(*plan.Iterate); isIteration && step.IsRecursion {
 			result.recursion = q.buildRecursion(result, s.sharedStages[0], step)
@@ -43,7 +50,7 @@ func (q *Query) getSharedResult(s *stage, source *plan.SharedQuery) *sharedResul
 
 // encodeInput returns the key of the input in the shared row, which is valid until the next call.
 func (r *sharedResult) encodeInput() []byte {
-	r.key = appendIdentityKey(r.key[:0], r.query.row, r.inputs.slots)
+	r.key = appendPackedSlots(r.key[:0], r.query.row, r.inputs.slots)
 	return r.key
 }
 
@@ -68,7 +75,7 @@ func (r *sharedResult) findRow(inputIndex, rowNumber, scanRowCount int, isRequir
 			return 0, eventQueryEnd, nil
 		}
 		isLazy := r.locksRows && scanRowCount > 0 && inputIndex == currentIndex
-		if inputIndex < currentIndex || isLazy && r.rowStarts[inputIndex]+rowNumber < r.rows.rowCount {
+		if inputIndex < currentIndex || isLazy && r.rowStarts[inputIndex]+rowNumber < r.rows.GetLength() {
 			return r.rowStarts[inputIndex] + rowNumber, eventRow, nil
 		}
 		copy(r.inputRow.values, r.inputs.getRow(currentIndex))
@@ -77,27 +84,35 @@ func (r *sharedResult) findRow(inputIndex, rowNumber, scanRowCount int, isRequir
 		if isLazy {
 			expectedRowCount = scanRowCount
 		}
-		e, err := r.query.pullShared(r.pipeline, expectedRowCount, isRequired, r.addRow)
+		addRow := r.addRow
+		if r.locksRows && inputIndex > currentIndex && !r.hasCompleteScan {
+			addRow, expectedRowCount = refuseUnreadLock, 1
+		}
+		e, err := r.query.pullShared(r.pipeline, expectedRowCount, isRequired, addRow)
 		if r.err = err; e == eventPending {
 			break
 		}
 		if e == eventQueryEnd {
-			r.rowStarts = append(r.rowStarts, r.rows.rowCount)
+			r.rowStarts = append(r.rowStarts, r.rows.GetLength())
 		}
 	}
 	return 0, eventPending, r.err
 }
 
-func (r *sharedResult) addRow() error {
-	return r.account.reserve(r.query.ctx, r.rows.appendRow(r.query.row))
+// refuseUnreadLock ends a query that would lock the remaining rows of one input only to get to the next.
+func refuseUnreadLock() error {
+	return sqlerror.NewUnsupported("a partial read of a correlated WITH query that locks rows and is used twice").
+		WithHint("Give the WITH query a LIMIT of the rows that are read.")
 }
+
+func (r *sharedResult) addRow() error { return r.rows.appendRow(r.query.row) }
 
 func (r *sharedResult) discardReadAhead() { r.pipeline.discardReadAhead() }
 
 func (r *sharedResult) close() {
 	r.pipeline.close()
 	clear(r.inputRow.values)
-	r.err = nil
+	r.err, r.hasCompleteScan = nil, false
 	r.keys.Reset()
 	r.inputs.close()
 	r.rows.close()
@@ -112,6 +127,7 @@ func (r *sharedResult) close() {
 type sharedExpansion struct {
 	statelessExpansion
 	result *sharedResult
+	cursor spill.ListCursor
 	slots  []int
 	// inputRow has the scan's own input values, which the evaluation of another input overwrites.
 	inputRow             heldRow
@@ -120,7 +136,10 @@ type sharedExpansion struct {
 	expectedRowCount int
 }
 
-func (s *sharedExpansion) open(output demand) { s.expectedRowCount = output.groupRows }
+func (s *sharedExpansion) open(output demand) {
+	s.expectedRowCount = output.groupRows
+	s.result.hasCompleteScan = s.result.hasCompleteScan || output.groupRows == 0
+}
 
 func (s *sharedExpansion) start() error {
 	s.inputIndex, s.rowCount = -1, 0
@@ -146,11 +165,15 @@ func (s *sharedExpansion) next(isRequired bool) (_ event, err error) {
 	}
 	s.rowCount++
 	s.inputRow.restore(r.query.row)
-	scatterSlots(r.query.row, s.slots, r.rows.getRow(rowIndex))
-	return eventRow, nil
+	packed, err := s.cursor.Read(rowIndex)
+	types.UnpackInto(r.query.row, s.slots, packed, 0)
+	return eventRow, err
 }
 
-func (s *sharedExpansion) close() { clear(s.inputRow.values) }
+func (s *sharedExpansion) close() {
+	s.cursor.Close()
+	clear(s.inputRow.values)
+}
 
 // compileShared returns the stages of source, which all its scans have in common.
 func (c *compiler) compileShared(source *plan.SharedQuery) []*stage {

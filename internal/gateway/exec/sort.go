@@ -2,6 +2,7 @@ package exec
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/data/types"
@@ -13,19 +14,28 @@ type sortKey struct {
 	plan.SortKey
 	columnIndex int
 	compare     types.Comparator
-	isIndexable bool
 }
 
 func (k *sortKey) compareValues(left, right types.Datum) int {
 	return types.CompareInOrder(k.compare, left, right, k.Descending, k.NullsFirst)
 }
 
-// sorter is a stable sort. Under a LIMIT it keeps at most about twice the rows that can be emitted.
+const (
+	// From maxComparedRowCount rows on, encoding their keys pays.
+	maxComparedRowCount = 64
+	// Under a LIMIT of up to maxComparedLimit rows, most rows take only one comparison.
+	maxComparedLimit = 512
+	orderEntryBytes  = 4
+)
+
+// sorter is a stable sort. It compares the values of a few rows, and hands more over to a rowSorter. Under a small
+// LIMIT it keeps at most twice the rows that can be emitted.
 type sorter struct {
 	query       *Query
-	account     *account
+	stage       *stage
+	step        *plan.Sort
+	account     spillAccount
 	keys        []sortKey
-	isPresorted bool
 	rows, spare rowBuffer
 	// order lists the indexes of rows. It is sorted by finish.
 	order []int32
@@ -33,22 +43,16 @@ type sorter struct {
 	rowLimit int
 	// isTruncated reports that the first rowLimit rows are sorted, and no greater row is needed.
 	isTruncated bool
-	// mayTruncate is plan.Sort.MayTruncate. isOverflowed reports that it has set rowLimit for this run.
-	mayTruncate, isOverflowed bool
-	keepsFirstRow             bool
-	passes                    sortPasses
-	// restartCount is the number of times that an incremental sort has started its input again.
-	restartCount int
+	// encoded, unless it is empty, has all rows of the run.
+	encoded *rowSorter
 }
 
 func (s *sorter) open(output demand) demand {
-	s.rowLimit, s.isOverflowed = output.exactRows, false
-	if s.keepsFirstRow {
+	s.rowLimit = output.exactRows
+	if s.step.KeepsFirstRow {
 		s.rowLimit = 1
 	}
-	s.passes = sortPasses{mayRepeatInput: s.passes.mayRepeatInput}
-	s.passes.isEnabled, s.restartCount = !s.isPresorted && s.allowsPasses(), 0
-	if !s.isPresorted || output.groupRows == 0 {
+	if s.step.PresortedCount == 0 || output.groupRows == 0 {
 		return demand{}
 	}
 	// One more row shows that the last run is complete.
@@ -58,43 +62,52 @@ func (s *sorter) open(output demand) demand {
 	return demand{totalRows: output.totalRows, groupRows: output.groupRows + 1}
 }
 
-func (s *sorter) add() error {
-	if s.isTruncated && s.compareWithRow(s.rows.getRow(s.rowLimit-1)) >= 0 {
-		return nil
+func (s *sorter) add() (bool, error) {
+	row := s.query.row
+	if !s.encoded.isEmpty() {
+		return false, s.encoded.addRow(row)
 	}
-	if isInPass, err := s.isInPass(); !isInPass {
-		return err
-	}
-	if err := s.appendRow(&s.rows); err != nil {
-		return err
+	if s.isTruncated && compareWithValues(s.keys, row, s.rows.getRow(s.rowLimit-1)) >= 0 {
+		return false, nil
 	}
 	s.order = append(s.order, int32(len(s.order)))
-	if s.mayTruncate && s.rowLimit == 0 && len(s.order) > 1 && s.account.usedBytes > s.query.budget.limitBytes/4 {
-		s.rowLimit, s.isOverflowed = len(s.order)/2, true
+	byteCount := s.rows.appendRow(row) + orderEntryBytes
+	// Both truncateRows and encodeRows need memory for a copy.
+	if !s.account.allowsTotal(2*(s.account.usedBytes+byteCount)) || len(s.order) >= maxComparedRowCount && (s.rowLimit == 0 || s.rowLimit > maxComparedLimit) {
+		return false, s.encodeRows()
 	}
-	if s.rowLimit > 0 && len(s.order) >= 2*s.rowLimit {
-		s.sortRows()
-		s.isTruncated = true
-		return s.keepFirstRows(s.rowLimit)
+	if err := s.account.Reserve(byteCount); err != nil || s.rowLimit == 0 || len(s.order) < 2*s.rowLimit {
+		return false, err
 	}
-	if s.passes.isEnabled && !s.isTruncated && s.isPassFull() {
-		return s.narrowPass()
+	return false, s.truncateRows()
+}
+
+// encodeRows moves the rows to the rowSorter.
+func (s *sorter) encodeRows() error {
+	if s.encoded == nil {
+		s.encoded = newRowSorter(s.query.newSpillAccount(s.stage), s.step.Keys[s.step.PresortedCount:], s.stage.keptSlots)
+	}
+	s.encoded.MaxCount = s.rowLimit
+	// Its sorter gets the limit of a first large structure.
+	s.account.releaseAll()
+	defer s.clearRows()
+	for index := range s.rows.rowCount {
+		s.rows.restoreRow(index, s.query.row)
+		if err := s.encoded.addRow(s.query.row); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-func (s *sorter) appendRow(rows *rowBuffer) error {
-	const orderBytes = 4
-	return s.account.reserve(s.query.ctx, rows.appendRow(s.query.row)+orderBytes)
-}
-
-// keepFirstRows drops all but the first rowCount of the sorted rows.
-func (s *sorter) keepFirstRows(rowCount int) error {
-	s.order = s.order[:rowCount]
+// truncateRows drops all but the first rowLimit rows.
+func (s *sorter) truncateRows() error {
+	slices.SortFunc(s.order, s.compareRows)
+	s.order, s.isTruncated = s.order[:s.rowLimit], true
 	oldBytes := s.account.usedBytes
 	for i, index := range s.order {
 		s.rows.restoreRow(int(index), s.query.row)
-		if err := s.appendRow(&s.spare); err != nil {
+		if err := s.account.Reserve(s.spare.appendRow(s.query.row) + orderEntryBytes); err != nil {
 			return err
 		}
 		s.order[i] = int32(i)
@@ -103,12 +116,6 @@ func (s *sorter) keepFirstRows(rowCount int) error {
 	s.spare.close()
 	s.account.release(oldBytes)
 	return nil
-}
-
-func (s *sorter) sortRows() {
-	if !s.trySortByPrefixes() {
-		slices.SortFunc(s.order, s.compareRows)
-	}
 }
 
 func (s *sorter) compareRows(leftIndex, rightIndex int32) int {
@@ -126,34 +133,33 @@ func compareSortKeys(keys []sortKey, left, right []types.Datum) int {
 }
 
 func (s *sorter) finish(bool) (int, error) {
-	s.sortRows()
-	if s.isOverflowed {
-		return s.rowLimit + 1, nil
+	if !s.encoded.isEmpty() {
+		return min(s.encoded.rowCount, cmp.Or(s.rowLimit, math.MaxInt)), nil
 	}
+	slices.SortFunc(s.order, s.compareRows)
 	return len(s.order), nil
 }
 
 func (s *sorter) emit(index int) error {
-	if s.isOverflowed && index == s.rowLimit {
-		return newBudgetError(2*s.query.budget.limitBytes, s.query.budget.limitBytes)
+	if !s.encoded.isEmpty() {
+		return s.encoded.readRow(s.query.row)
 	}
 	s.rows.restoreRow(int(s.order[index]), s.query.row)
 	return nil
 }
 
-func (s *sorter) reset() {
+func (s *sorter) clearRows() {
 	s.rows.close()
 	s.order, s.isTruncated = resetSlice(s.order), false
-	if s.isOverflowed {
-		s.rowLimit, s.isOverflowed = 0, false
-	}
 	s.account.releaseAll()
 }
 
-func (s *sorter) close() {
-	s.spare.close()
-	s.passes.start, s.passes.end = nil, nil
+func (s *sorter) reset() {
+	s.clearRows()
+	s.encoded.close()
 }
+
+func (s *sorter) close() { s.spare.close() }
 
 // runOrder checks the order that the planner claims for the input of an incremental sort.
 type runOrder struct {

@@ -82,7 +82,8 @@ func (e *spanExtent) pollProbes() (isDone bool) {
 			return false
 		}
 		if err == nil {
-			result := probe.GetResult(0)
+			result := &e.fetcher.result
+			probe.ReadResult(0, result)
 			key, _, _ := readwire.NextEntry(result.Data)
 			if key == nil {
 				// It has met only deleted keys.

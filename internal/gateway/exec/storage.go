@@ -13,6 +13,10 @@ type storage interface {
 	Wait(ctx context.Context) error
 	FindBoundaries(start, end []byte, reverse bool, maxCount int) [][]byte
 	CountStores() int
+	// clone returns a storage for another goroutine, which calls End. It needs IsShareable.
+	clone() storage
+	IsShareable() bool
+	End()
 }
 
 // readBatch is the part of kv.Batch that queries use.
@@ -21,7 +25,7 @@ type readBatch interface {
 	AddSpan(start, end []byte, rowLimit int)
 	Start(options kv.ReadOptions)
 	Poll() (done bool, err error)
-	GetResult(index int) kv.Result
+	ReadResult(index int, result *kv.Result)
 	Stats() kv.Stats
 	Release()
 }
@@ -29,3 +33,5 @@ type readBatch interface {
 type clusterStorage struct{ *kv.Reader }
 
 func (s clusterStorage) newBatch(itemCount int) readBatch { return s.NewBatch(itemCount) }
+
+func (s clusterStorage) clone() storage { return clusterStorage{s.Clone()} }

@@ -32,10 +32,11 @@ type fakeStorage struct {
 	hasFixedLatency bool
 	inFlight        []*fakeBatch
 	// openCount and openBytes describe the batches that have not been released.
-	openCount, openBytes, peakOpenBytes int
-	batchCount, waitCount, keysRead     int
-	roundTripCount, planChangeCount     int
-	peakInFlightCount, itemCount        int
+	openCount, openBytes, peakOpenBytes                         int
+	batchCount, waitCount, keysRead                             int
+	roundTripCount, planChangeCount, tempFileBytes, workerCount int
+	peakInFlightCount, itemCount                                int
+	spreadKeyCount                                              int
 }
 
 var errStalled = errors.New("only the stalled batch is in flight")
@@ -189,6 +190,7 @@ func (b *fakeBatch) read(item fakeItem, maxBytes int) (result kv.Result) {
 			return result
 		}
 		s.keysRead++
+		s.spreadKeyCount += min(b.options.SpreadNumber, 1)
 		b.keyCount++
 		result.Data, result.Found = append(result.Data, data...), item.end == nil
 	}
@@ -202,8 +204,8 @@ func (b *fakeBatch) Poll() (bool, error) {
 	return b.results != nil, nil
 }
 
-func (b *fakeBatch) GetResult(index int) kv.Result { return b.results[index] }
-func (b *fakeBatch) Stats() kv.Stats               { return kv.Stats{KeysRead: b.keyCount, Requests: 1} }
+func (b *fakeBatch) ReadResult(index int, result *kv.Result) { *result = b.results[index] }
+func (b *fakeBatch) Stats() kv.Stats                         { return kv.Stats{KeysRead: b.keyCount, Requests: 1} }
 
 // Release overwrites the replies, so that a use after release gives a wrong result.
 func (b *fakeBatch) Release() {
@@ -219,3 +221,15 @@ func (b *fakeBatch) Release() {
 }
 
 func (s *fakeStorage) CountStores() int { return 4 }
+
+func (s *fakeStorage) IsShareable() bool { return true }
+
+func (s *fakeStorage) clone() storage {
+	return &fakeStorage{entries: s.entries, random: rand.New(rand.NewPCG(1, 0)), splitProbability: s.splitProbability, failingBatch: s.failingBatch}
+}
+
+func (s *fakeStorage) End() {
+	if s.openCount > 0 {
+		panic("a worker has not released its batches")
+	}
+}

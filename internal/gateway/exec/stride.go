@@ -17,6 +17,8 @@ type keyStride struct {
 	distance uint64
 	// keyCount is the number of keys that the reply examined, or 0 if there is no stride.
 	keyCount, replyBytes int
+	// wasLong is set if any reply of the span has had a stride. The last one has none if a range boundary cut it short.
+	wasLong bool
 }
 
 // strideCarryBytes is the number of bytes before the first difference of two keys into which a multiple of it may carry.

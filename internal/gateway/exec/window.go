@@ -45,6 +45,8 @@ type window struct {
 	packer     chunkPacker
 	// positionCount counts the points and spans of all input rows so far.
 	positionCount int
+	// lastRowBytes is the size of the last input event's row.
+	lastRowBytes int
 }
 
 func (w *window) getPositionsFromHead() []position {
@@ -70,7 +72,8 @@ func (w *window) appendEvent(c *chunk, e event) error {
 		w.clearGroupSlots(row, e)
 		c.positions = append(c.positions, position{state: positionGroupEnd, groupEnd: e, rowIndex: rowIndex})
 	}
-	byteCount := c.rows.appendRow(row) + len(c.spans.Keys) - keyBytes + (len(c.positions)-positionCount)*positionOverheadBytes
+	w.lastRowBytes = c.rows.appendRow(row)
+	byteCount := w.lastRowBytes + len(c.spans.Keys) - keyBytes + (len(c.positions)-positionCount)*positionOverheadBytes
 	err := w.reserveForChunk(c, byteCount)
 	if err != nil {
 		c.positions = c.positions[:positionCount]

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/gateway/kv/cache"
 	"ordex.invalid/ordex.git/internal/gateway/kv/read"
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
@@ -29,17 +30,20 @@ type Config struct {
 	UnavailableTimeout time.Duration
 	// PacingInterval and WritePacingInterval, if positive, are a fixed time between two flushes of page
 	// reads or of writes. A negative one disables pacing, which lowers the latency of a loaded gateway
-	// and multiplies the CPU per query, so set it only with cores to spare (journal/pacing.md).
+	// and multiplies the CPU per query, so set it only with cores to spare (journal/decisions/pacing.md).
 	PacingInterval, WritePacingInterval time.Duration
 	// HotCacheMebibytes is the size of the cache of hot rows and short spans.
 	HotCacheMebibytes int
 	// DisableHotCache saves the cache's memory and its cost per miss. It is off because skewed traffic
-	// gains more than that; set it for uniform traffic over much more data than it holds (journal/gateway-cache.md).
+	// gains more than that; set it for uniform traffic over much more data than it holds (journal/decisions/gateway-cache.md).
 	DisableHotCache bool
 	// DisableTentativeReads saves the restarts of queries that a commit overtakes. It is off because each
 	// query would pay a round trip; set it if most reads are of rows written within the last few
-	// milliseconds (journal/snapshot-overlap.md).
+	// milliseconds (journal/decisions/snapshot-overlap.md).
 	DisableTentativeReads bool
+	// DisableCachePartition keeps page reads in the gateway's zone when they queue for the devices of a small cluster. It is
+	// off because the partition raises the highest rate; set it if traffic between zones is expensive (journal/decisions/cache-partition.md).
+	DisableCachePartition bool
 }
 
 func (c *Config) setDefaults() {
@@ -67,6 +71,8 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&c.DisableHotCache, "disable-hot-cache", c.DisableHotCache, "read every row from a store")
 	flags.BoolVar(&c.DisableTentativeReads, "disable-tentative-reads", c.DisableTentativeReads,
 		"wait for a query's snapshot before its first read")
+	flags.BoolVar(&c.DisableCachePartition, "disable-cache-partition", c.DisableCachePartition,
+		"keep reads in this zone even while they queue for the stores' devices")
 }
 
 // GetCacheSizeBytes returns the memory that the hot cache takes. A disabled cache keeps a small
@@ -96,11 +102,12 @@ func Open(ctx context.Context, node *transport.Node, config Config) (*Client, er
 	reads, err := read.Open(ctx, node, read.Config{
 		HedgeDelay: config.HedgeDelay, UnavailableTimeout: config.UnavailableTimeout, PacingInterval: config.PacingInterval,
 		CacheSizeBytes: config.GetCacheSizeBytes(), DisableHotCache: config.DisableHotCache, DisableTentativeReads: config.DisableTentativeReads,
+		DisableCachePartition: config.DisableCachePartition,
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &Client{Cluster: reads.Cluster, reads: reads, transactions: transaction.NewClient(reads.Cluster, config.WritePacingInterval)}, nil
+	return &Client{Cluster: reads.Cluster, reads: reads, transactions: transaction.NewClient(reads, config.WritePacingInterval)}, nil
 }
 
 // NewReader returns a reader for one session.
@@ -108,6 +115,12 @@ func (c *Client) NewReader() *Reader { return c.reads.NewReader() }
 
 // BeginTransaction is transaction.Client.Begin.
 func (c *Client) BeginTransaction(reader *Reader) *Transaction { return c.transactions.Begin(reader) }
+
+// GetStoreWaits is read.Client.GetStoreWaits.
+func (c *Client) GetStoreWaits() *wait.Meter { return c.reads.GetStoreWaits() }
+
+// GetCommitWaits is transaction.Client.GetCommitWaits.
+func (c *Client) GetCommitWaits() *wait.Meter { return c.transactions.GetCommitWaits() }
 
 // Close stops the background work of the client, after a short wait for pending resolutions.
 // Every reader has ended.

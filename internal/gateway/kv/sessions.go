@@ -41,6 +41,11 @@ func (c *Client) FetchLoginView() *metaclient.View {
 	return c.Mirror.GetLatestView()
 }
 
+// IsStandby reports whether the cluster is a read-only standby. It is false once a promotion has been acknowledged.
+func (c *Client) IsStandby() bool {
+	return c.Mirror.GetLatestView().Catalog.GetSettings().IsStandby && c.FetchLoginView().Catalog.GetSettings().IsStandby
+}
+
 // NewAdvisoryLocks is transaction.Client.NewAdvisoryLocks.
 func (c *Client) NewAdvisoryLocks() *AdvisoryLocks { return c.transactions.NewAdvisoryLocks() }
 
@@ -50,6 +55,11 @@ func (c *Client) ListLocks(ctx context.Context, request *metapb.LockListRequest)
 	defer cancel()
 	locks, err := c.Meta.ListLocks(callContext, request)
 	return locks, route.ConvertMetaError(ctx, err)
+}
+
+// AddContentionTo is transaction.Client.AddContentionTo.
+func (c *Client) AddContentionTo(reply *metapb.SessionsReply, isReset bool) {
+	c.transactions.AddContentionTo(reply, isReset)
 }
 
 // FetchIndexSizes returns, by index ID, the bytes of one replica as meta last measured them.

@@ -10,6 +10,7 @@ type (
 	Reader      = read.Reader
 	Snapshot    = read.Snapshot
 	Catalog     = read.Catalog
+	AccessSet   = read.AccessSet
 	Batch       = read.Batch
 	Result      = read.Result
 	Stats       = read.Stats
@@ -21,6 +22,7 @@ type (
 	Statement            = transaction.Statement
 	AdvisoryLocks        = transaction.AdvisoryLocks
 	AdvisoryRequest      = transaction.AdvisoryRequest
+	ReadConflictError    = transaction.ReadConflictError
 	KeyExistsError       = transaction.KeyExistsError
 	LockUnavailableError = transaction.LockUnavailableError
 )

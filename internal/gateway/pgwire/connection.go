@@ -16,6 +16,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+	"ordex.invalid/ordex.git/internal/gateway/sql/publisher"
 	"ordex.invalid/ordex.git/internal/gateway/sql/session"
 	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
 )
@@ -60,6 +61,8 @@ type connection struct {
 	output  output
 	session *session.Session
 	state   atomic.Int32
+	// isStreaming is set in the mode CopyBoth.
+	isStreaming atomic.Bool
 	// terminationCause is set once another goroutine has ended the connection.
 	terminationCause atomic.Pointer[sqlerror.Error]
 
@@ -72,9 +75,8 @@ type connection struct {
 
 	binding session.Binding
 	// The remaining fields describe the rows that are being sent.
-	encoders         []types.OutputFunc
+	encoders         []columnEncoder
 	columns          []planner.ResultColumn
-	hasArrayColumn   bool
 	environment      *types.Environment
 	outputLimitBytes int
 }
@@ -193,7 +195,7 @@ func (c *connection) handleMessage() error {
 		if c.terminationCause.Load() != nil && (errors.Is(err, errDisconnected) || sqlerror.HasCode(err, pgerrcode.AdminShutdown)) {
 			return errDisconnected
 		}
-		if _, isFatal := errors.AsType[*fatalError](err); isFatal {
+		if _, isFatal := errors.AsType[*fatalError](err); isFatal || errors.Is(err, publisher.ErrClientTimeout) {
 			return err
 		}
 		c.output.writeEncoded(newErrorResponse("ERROR", c.session.FailTransaction(err)))

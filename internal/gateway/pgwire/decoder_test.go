@@ -86,7 +86,7 @@ func TestPageDoesNotAllocate(t *testing.T) {
 	out := &c.output
 	out.acquireBlock()
 	row := []types.Datum{types.NewInt(1), types.Null, types.NewText("text")}
-	c.encoders = []types.OutputFunc{types.GetOutputFunc(types.Int8, types.TextFormat), nil, types.GetOutputFunc(types.Text, types.BinaryFormat)}
+	c.encoders = []columnEncoder{newColumnEncoder(types.Int8, types.TextFormat), {}, newColumnEncoder(types.Text, types.BinaryFormat)}
 	require.Zero(t, testing.AllocsPerRun(100, func() {
 		if decodeBind(body, &binding) == nil {
 			_, _ = c.SendRow(row, false) // The decoded message below shows an error.

@@ -26,41 +26,65 @@ func (c *connection) BeginRows(columns []planner.ResultColumn, formats []types.F
 	}
 	c.encoders = c.encoders[:0]
 	c.columns, c.environment = columns, environment
-	c.hasArrayColumn = false
 	c.outputLimitBytes = c.session.GetOutputLimitBytes()
 	for i := range columns {
-		c.encoders = append(c.encoders, types.GetOutputFunc(columns[i].Type, session.GetFormat(formats, i)))
-		c.hasArrayColumn = c.hasArrayColumn || columns[i].Type.IsArray
+		c.encoders = append(c.encoders, newColumnEncoder(columns[i].Type, session.GetFormat(formats, i)))
 	}
 }
 
+type columnEncoder struct {
+	appendValue types.OutputFunc
+	outputCopy  types.OutputCopy
+	isArray     bool
+}
+
+func newColumnEncoder(t types.Type, format types.Format) columnEncoder {
+	return columnEncoder{types.GetOutputFunc(t, format), types.GetOutputCopy(t, format), t.IsArray}
+}
+
 func (c *connection) SendRow(row []types.Datum, isReserved bool) (isFull bool, err error) {
-	o := &c.output
+	const nullLength = math.MaxUint32
+	o, encoders := &c.output, c.encoders
 	o.acquireBlock()
 	lengthOffset := len(o.buffer) + 1
-	buffer := append(o.buffer, messageDataRow, 0, 0, 0, 0, byte(len(c.encoders)>>8), byte(len(c.encoders)))
-	for i, encode := range c.encoders {
-		buffer = append(buffer, 0xff, 0xff, 0xff, 0xff) // The length -1 means NULL.
-		value, start := row[i], len(buffer)
-		if value.IsNull() {
-			continue
-		}
-		valueBytes := session.OutputBytesPerValueByte * len(value.Bytes())
-		if c.hasArrayColumn && c.columns[i].Type.IsArray {
-			valueBytes = session.EstimateOutputBytes(c.columns[i].Type, value)
-		}
-		// Growing the buffer needs the old and the new one at once.
-		if neededBytes := 2*cap(buffer) + valueBytes; neededBytes > o.reservedBytes && !isReserved {
-			if err := c.ReserveOutput(neededBytes); err != nil {
+	buffer := append(o.buffer, messageDataRow, 0, 0, 0, 0, byte(len(encoders)>>8), byte(len(encoders)))
+	for i, value := range row[:len(encoders)] {
+		switch outputCopy := encoders[i].outputCopy; {
+		case value.IsNull():
+			buffer = binary.BigEndian.AppendUint32(buffer, nullLength)
+		case outputCopy == types.CopiesScalar64:
+			buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(buffer, 8), uint64(value.Int()))
+		case outputCopy == types.CopiesScalar32:
+			buffer = binary.BigEndian.AppendUint64(buffer, 4<<32|uint64(uint32(value.Int())))
+		case outputCopy == types.CopiesBytes && lengthBytes+value.Length() <= cap(buffer)-len(buffer):
+			buffer = append(binary.BigEndian.AppendUint32(buffer, uint32(value.Length())), value.Bytes()...)
+		default:
+			if buffer, err = c.appendColumn(buffer, i, value, isReserved); err != nil {
 				return false, err
 			}
 		}
-		buffer = encode(buffer, value, c.environment)
-		binary.BigEndian.PutUint32(buffer[start-lengthBytes:], uint32(len(buffer)-start))
 	}
 	o.buffer = buffer
 	o.endMessage(lengthOffset)
 	return len(buffer) >= c.outputLimitBytes, nil
+}
+
+// appendColumn appends the length and the output of a value that is not NULL, and reserves the memory for that.
+func (c *connection) appendColumn(buffer []byte, index int, value types.Datum, isReserved bool) ([]byte, error) {
+	encoder, valueBytes := &c.encoders[index], session.OutputBytesPerValueByte*value.Length()
+	if encoder.isArray {
+		valueBytes = session.EstimateOutputBytes(c.columns[index].Type, value)
+	}
+	// Growing the buffer needs the old and the new one at once.
+	if neededBytes := 2*cap(buffer) + valueBytes; neededBytes > c.output.reservedBytes && !isReserved {
+		if err := c.ReserveOutput(neededBytes); err != nil {
+			return nil, err
+		}
+	}
+	lengthOffset := len(buffer)
+	buffer = encoder.appendValue(append(buffer, 0, 0, 0, 0), value, c.environment)
+	binary.BigEndian.PutUint32(buffer[lengthOffset:], uint32(len(buffer)-lengthOffset-lengthBytes))
+	return buffer, nil
 }
 
 func (c *connection) ReserveOutput(byteCount int) error {
@@ -71,7 +95,7 @@ func (c *connection) ReserveOutput(byteCount int) error {
 		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "the output of a row needs %d bytes, which exceeds the limit of %d bytes", byteCount, maxOutputBufferBytes)
 	}
 	pool, priority := c.input.pool, exec.PriorityOrdinary
-	if byteCount <= pool.GetBriefBytes() {
+	if byteCount <= pool.GetShortStatementBytes() {
 		priority = exec.PrioritySmall
 	}
 	err := c.output.memory.GrowWith(c.session.GetBackend().GetContext(), pool, priority, byteCount)

@@ -2,10 +2,8 @@ package pgwire
 
 import (
 	"errors"
-	"iter"
 	"net"
 	"os"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -19,9 +17,7 @@ var expiredDeadline = time.Unix(1, 0)
 
 // socket is the net.Conn below TLS. It differs from its TCPConn in two ways.
 //
-// A request and its response cost one system call each. net.Conn reads until EAGAIN before it waits,
-// because starting a read discards any readiness notification. Here a coroutine stays inside one
-// RawConn.Read, so no notification is lost, and a socket that is known to be empty is waited on at once.
+// Its system calls bypass the scheduler, which saves thread wake-ups (journal/decisions/client-socket.md).
 //
 // A write can be interrupted without damaging the stream, which TLS requires: the bytes that an expired
 // deadline leaves unsent precede the next write.
@@ -30,16 +26,12 @@ type socket struct {
 	raw syscall.RawConn
 	// The descriptor of reader stays open until release, since only release closes it.
 	reader rawsocket.Reader
-	// waitForInput blocks until the socket may be readable.
-	waitForInput func() (error, bool)
-	stopWaiting  func()
-	// The end of the stream may have arrived with the bytes of the last read,
-	// and then raises no further notification. After a full close a write does, so
-	// hasWritten must hold before a read is skipped. detectHalfClose covers the other case.
-	hasWritten bool
-	// skippedReadAge is 0 unless Read is waiting without having read. It then counts from 1 the monitor's ticks.
-	skippedReadAge atomic.Int32
-	unsent         []byte
+	// tryReadFunc is tryRead, bound once so that Read does not allocate. The next three fields are its argument and results.
+	tryReadFunc   func(uintptr) bool
+	readBuffer    []byte
+	readByteCount int
+	readError     error
+	unsent        []byte
 	// isNonblocking makes a write leave in unsent what the kernel does not take at once.
 	isNonblocking bool
 }
@@ -49,56 +41,35 @@ func (s *socket) open() (err error) {
 	if err != nil {
 		return err
 	}
-	s.waitForInput, s.stopWaiting = iter.Pull(func(yield func(error) bool) {
-		isStopped := false
-		for !isStopped {
-			err := s.raw.Read(func(uintptr) bool {
-				isStopped = !yield(nil)
-				return isStopped
-			})
-			isStopped = isStopped || !yield(err)
-		}
-	})
+	s.tryReadFunc = s.tryRead
 	return s.raw.Control(func(descriptor uintptr) { s.reader.Descriptor = descriptor })
 }
 
 // release closes the socket. Only the connection's goroutine may call it.
-func (s *socket) release() {
-	if s.stopWaiting != nil {
-		s.stopWaiting()
-	}
-	s.Close()
-}
+func (s *socket) release() { s.Close() }
 
 // shutDown makes blocked and later reads and writes fail. Any goroutine may call it.
 func (s *socket) shutDown() { _, _ = s.CloseRead(), s.CloseWrite() }
 
+// Read returns the bytes that have arrived even after the deadline, so an expired deadline makes it a poll.
 func (s *socket) Read(data []byte) (int, error) {
-	if s.hasWritten && s.reader.IsDrained() {
-		s.skippedReadAge.Store(1)
-		defer s.skippedReadAge.Store(0)
-	} else {
-		s.reader.MarkReadable()
+	s.readBuffer = data
+	err := s.raw.Read(s.tryReadFunc)
+	if errors.Is(err, os.ErrDeadlineExceeded) && s.tryRead(s.reader.Descriptor) {
+		err = nil
 	}
-	s.hasWritten = false
-	for {
-		byteCount, err := s.reader.Read(data)
-		if !errors.Is(err, syscall.EAGAIN) {
-			return byteCount, err
-		}
-		if err, _ := s.waitForInput(); err != nil {
-			return 0, err
-		}
-		s.reader.MarkReadable()
+	s.readBuffer = nil
+	if err != nil {
+		return 0, err
 	}
+	return s.readByteCount, s.readError
 }
 
-// detectHalfClose wakes a Read that has waited for a whole tick although the stream had ended before it
-// began. The monitor calls it at each tick, and it checks each Read once.
-func (s *socket) detectHalfClose() {
-	if !s.skippedReadAge.CompareAndSwap(1, 2) && s.skippedReadAge.CompareAndSwap(2, 0) && s.isPeerClosed() {
-		_ = s.CloseRead() // It raises a notification, and fails only if a reset has raised one.
-	}
+// tryRead reads into readBuffer, and returns false if that would block.
+func (s *socket) tryRead(uintptr) bool {
+	s.reader.MarkReadable()
+	s.readByteCount, s.readError = s.reader.Read(s.readBuffer)
+	return !errors.Is(s.readError, syscall.EAGAIN)
 }
 
 func (s *socket) Write(data []byte) (int, error) {
@@ -106,7 +77,7 @@ func (s *socket) Write(data []byte) (int, error) {
 	if isOwned {
 		remaining = append(s.unsent, data...)
 	}
-	s.hasWritten, s.unsent = true, nil
+	s.unsent = nil
 	byteCount, err := rawsocket.Write(s.reader.Descriptor, remaining)
 	remaining = remaining[byteCount:]
 	if len(remaining) > 0 && (err == nil || errors.Is(err, syscall.EAGAIN)) {

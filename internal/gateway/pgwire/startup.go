@@ -62,6 +62,9 @@ func (c *connection) startUp() error {
 	if err != nil {
 		return err
 	}
+	if err := c.applyReplicationParameter(parameters["replication"]); err != nil {
+		return err
+	}
 	c.socket.setDeadline(time.Time{})
 	if err := c.server.addSession(c); err != nil {
 		return err
@@ -154,7 +157,7 @@ func (c *connection) decodeStartupMessage(d *decoder, minorVersion int32) (map[s
 }
 
 func isSettingParameter(name string) bool {
-	return name != "user" && name != "database" && name != "options"
+	return name != "user" && name != "database" && name != "options" && name != "replication"
 }
 
 // parseStartupSettings returns the session settings among parameters by lower-case name. They override those

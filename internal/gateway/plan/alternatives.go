@@ -15,8 +15,6 @@ type Alternatives struct {
 	// ScannedKeyCounts has, by the index of a branch, the size of a table that it must scan before it can win.
 	// Such a branch starts later than the others.
 	ScannedKeyCounts map[int]int
-	// FallbackCount is the number of last branches that run only after the others have run out of memory.
-	FallbackCount int
 	// Condition, unless nil, replaces the competition of two branches: the first runs if it is true, and otherwise the second.
 	Condition expr.Expr
 }

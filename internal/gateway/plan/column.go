@@ -18,7 +18,15 @@ type AggregateCall struct {
 	Filter   expr.Expr
 	Distinct bool
 	Slot     int
+	// IsPartition makes the result a Partition, whose rows are the arguments. The call is then the only one of its step, which
+	// emits the groups of a run in the order of their keys, and nothing for no input.
+	IsPartition bool
+	// PartitionOrder is the order of those rows. Its slots are indexes of their fields.
+	PartitionOrder []SortKey
 }
+
+// ArePartitions reports whether calls are those of a step whose groups are the partitions of a window.
+func ArePartitions(calls []AggregateCall) bool { return len(calls) == 1 && calls[0].IsPartition }
 
 // Generator is a set-returning function, such as unnest or generate_series.
 type Generator interface {

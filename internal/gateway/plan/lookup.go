@@ -11,6 +11,9 @@ import (
 type Lookup struct {
 	// TableName and IndexName are for EXPLAIN and error messages.
 	TableName, IndexName string
+	// IndexID, unless 0, is the index whose use is counted. IsTableScan reports that it is the primary one, read without a condition.
+	IndexID     uint32
+	IsTableScan bool
 	// BucketCount is the number of hash buckets in which each span is read, or 0. It is for EXPLAIN.
 	BucketCount int
 	Spans       SpanBuilder
@@ -19,15 +22,14 @@ type Lookup struct {
 	// Merge orders the entries of one input row by the key bytes after their span's PrefixLength,
 	// and not span after span.
 	Merge bool
+	// Terms is set, with Merge, for an inverted index. The step then emits one row for each selected primary key, in that
+	// order, and Spans only bounds those keys. Unless the search is exact, it may emit further rows.
+	Terms TermBuilder
 	// MustExist marks the fetch of a row that an index entry refers to. An absent key is an internal
 	// error (I13). A row that Pushdown filters out is not.
 	MustExist bool
 	// Pushdown is the filter and projection that the store applies, or nil.
 	Pushdown Pushdown
-	// DropsDuplicates reports that Pushdown may leave out entries that equal an earlier one. PlainPushdown is then
-	// the same program without that, or nil.
-	DropsDuplicates bool
-	PlainPushdown   Pushdown
 	// Decoder sets Slots from an entry.
 	Decoder *encoding.Decoder
 	Slots   []int
@@ -59,6 +61,11 @@ type SpanBuilder interface {
 	IsSinglePoint() bool
 	// String describes the conditions for EXPLAIN. It is empty for a full scan.
 	String() string
+}
+
+// TermBuilder derives the terms to read from an input row. SpanBuilder.GetInputSlots includes its slots.
+type TermBuilder interface {
+	BuildSearch(ctx *expr.Context, row []types.Datum) (encoding.TermSearch, error)
 }
 
 // Spans is a list of points and key intervals whose bytes share one buffer.

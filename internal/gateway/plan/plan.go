@@ -27,6 +27,8 @@ type Plan struct {
 	Output []int
 	// SlotNames names each slot for EXPLAIN. It may be shorter than SlotCount.
 	SlotNames []string
+	// IsParallelSafe reports that no expression has an effect or reads the session, so any goroutine can evaluate them in any order.
+	IsParallelSafe bool
 	// Estimates has, for EXPLAIN, the expected number of rows after some of the steps.
 	Estimates map[Step]float64
 }
@@ -77,13 +79,8 @@ type Sort struct {
 	// PresortedCount is the number of leading Keys by which the input is already ordered. Only a
 	// run of rows that are equal in them is buffered.
 	PresortedCount int
-	// MayTruncate lets the sort drop its last rows when it holds a quarter of the query's budget, for
-	// a LIMIT that steps which may drop rows separate it from. Reading a dropped row is an error.
-	MayTruncate bool
 	// KeepsFirstRow lets the sort drop all rows of a run but the first, for DISTINCT ON.
 	KeepsFirstRow bool
-	// MayRepeatInput lets a sort that exceeds the budget run the steps before it several times. They must give the same rows.
-	MayRepeatInput bool
 }
 
 // SortKey is one column of an ordering.
@@ -97,8 +94,6 @@ type Distinct struct {
 	Keys []Column
 	// PresortedCount is the number of leading Keys whose equal values are adjacent in the input.
 	PresortedCount int
-	// MayRepeatInput is as in Sort, but the rows must also come in the same order.
-	MayRepeatInput bool
 }
 
 // Aggregate emits one row per distinct value of Keys, in order of first appearance, with the result
@@ -111,10 +106,9 @@ type Aggregate struct {
 	Calls          []AggregateCall
 	// Partial is set if the stores compute parts of some calls.
 	Partial *Partial
-	// MayRepeatInput is as in Sort. The groups then come in no particular order.
-	MayRepeatInput bool
-	// HasStableOrder makes that order independent of the number of passes, and so of the free memory.
-	HasStableOrder bool
+	// EmitsPrefixes also emits the rows of a group so far, as a Prefix, while later steps may stop early. All Keys are
+	// presorted, and the only call packs rows that arrive in its order.
+	EmitsPrefixes bool
 }
 
 // Partial links a Lookup whose entries the stores combine with the Aggregate that merges the parts.
@@ -130,7 +124,7 @@ type Partial struct {
 }
 
 // HashJoin is an inner join for an input that no index serves. It runs Build once per query, on
-// first use, and keeps its rows in memory. For each input row it emits the kept rows, in their
+// first use, and keeps its rows. For each input row it emits the kept rows, in their
 // order, whose BuildKeys equal ProbeKeys. NULL matches nothing. Without keys every kept row matches,
 // which materializes an uncorrelated subquery.
 type HashJoin struct {

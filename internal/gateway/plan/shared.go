@@ -2,7 +2,7 @@ package plan
 
 // SharedQuery is a subquery that several SharedScan steps read, such as a WITH query whose rows
 // could differ between two evaluations. It runs once for each distinct value of Inputs, on first use,
-// and its rows stay in memory until the query ends.
+// and its rows are kept until the query ends.
 type SharedQuery struct {
 	// Name is for EXPLAIN.
 	Name  string

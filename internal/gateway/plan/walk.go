@@ -27,19 +27,22 @@ func ListPipelines(step Step) [][]Step {
 func (p *Plan) HasSessionEffect() bool { return HasSessionEffect(p.Steps) }
 
 // HasSessionEffect reports whether steps, or those that they contain or share, call a function such as nextval.
-func HasSessionEffect(steps []Step) bool {
+func HasSessionEffect(steps []Step) bool { return ContainsExpression(steps, expr.HasSessionEffect) }
+
+// ContainsExpression reports whether an expression of steps, or of those that they contain or share, matches.
+func ContainsExpression(steps []Step, matches func(expr.Expr) bool) bool {
 	isVisited := map[*SharedQuery]bool{}
-	var hasEffect func([]Step) bool
-	hasEffect = func(steps []Step) bool {
+	var hasMatch func([]Step) bool
+	hasMatch = func(steps []Step) bool {
 		return slices.ContainsFunc(steps, func(step Step) bool {
 			if scan, isScan := step.(*SharedScan); isScan && !isVisited[scan.Source] {
 				isVisited[scan.Source] = true
-				return hasEffect(scan.Source.Steps)
+				return hasMatch(scan.Source.Steps)
 			}
-			return slices.ContainsFunc(ListExpressions(step), expr.HasSessionEffect) || slices.ContainsFunc(ListPipelines(step), hasEffect)
+			return slices.ContainsFunc(ListExpressions(step), matches) || slices.ContainsFunc(ListPipelines(step), hasMatch)
 		})
 	}
-	return hasEffect(steps)
+	return hasMatch(steps)
 }
 
 // CountSteps counts steps and the steps that they contain.
@@ -51,4 +54,27 @@ func CountSteps(steps []Step) int {
 		}
 	}
 	return count
+}
+
+// FindOnlyPoint returns the step that reads one point, if no other produces rows, or else nil. isFiltered reports that a later step can drop its row.
+func (p *Plan) FindOnlyPoint() (only *Lookup, isFiltered bool) {
+	for _, step := range p.Steps {
+		switch step := step.(type) {
+		case *Lookup:
+			if only != nil || !step.Spans.IsSinglePoint() {
+				return nil, false
+			}
+			only = step
+		case *Limit:
+			if step.Offset != nil {
+				return nil, false
+			}
+		case *Filter:
+			isFiltered = only != nil
+		case *Project:
+		default:
+			return nil, false
+		}
+	}
+	return only, isFiltered
 }

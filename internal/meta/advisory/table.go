@@ -82,7 +82,7 @@ func (t *Table) ChangeLocks(change *metapb.AdvisoryChange) metapb.AdvisoryResult
 	if found == nil {
 		return metapb.AdvisoryResult_ADVISORY_RESULT_OWNER_REMOVED
 	}
-	isNew := change.Version.Sequence > found.sequence
+	isNew := t.IsNew(change.Version)
 	if isNew {
 		found.sequence = change.Version.Sequence
 		for _, lock := range change.Released {
@@ -147,6 +147,15 @@ func (t *Table) ListLocks() (locks []*metapb.LockStatus) {
 	}
 	return locks
 }
+
+// IsNew reports whether the owner exists and has had no change at or after version.
+func (t *Table) IsNew(version *metapb.AdvisoryVersion) bool {
+	found := t.owners[version.GetOwnerId()]
+	return found != nil && found.sequence < version.Sequence
+}
+
+// HasLocks reports whether an existing owner holds an advisory lock.
+func (t *Table) HasLocks(id uint64) bool { return len(t.owners[id].locks) > 0 }
 
 // IsCurrent reports whether the owner exists and has had no change after version.
 func (t *Table) IsCurrent(version *metapb.AdvisoryVersion) bool {

@@ -27,9 +27,9 @@ func (q *Queues) breakDeadlocks(start *waiter) {
 // findCycle searches depth first from the end of path. isAcyclic has the waiters that lead to no cycle.
 func (q *Queues) findCycle(path []edge, isAcyclic map[*waiter]bool) []edge {
 	current := path[len(path)-1].waiter
-	for _, found := range current.queue.holders {
-		next := q.findWait(found)
-		if next.waiter == nil || isAcyclic[next.waiter] || !found.blocks(current) {
+	holders, _ := q.listEdges(current)
+	for _, next := range holders {
+		if isAcyclic[next.waiter] {
 			continue
 		}
 		if index := slices.IndexFunc(path, func(e edge) bool { return e.waiter == next.waiter }); index >= 0 {
@@ -43,6 +43,19 @@ func (q *Queues) findCycle(path []edge, isAcyclic map[*waiter]bool) []edge {
 	return nil
 }
 
+// listEdges returns the waits of the holders that block w, and the earlier requests to which w yields.
+func (q *Queues) listEdges(w *waiter) (holders []edge, predecessors []*waiter) {
+	if w.external != nil {
+		return q.listExternalEdges(w.external)
+	}
+	for _, found := range w.queue.holders {
+		if next := q.findWait(found); next.waiter != nil && found.blocks(w) {
+			holders = append(holders, next)
+		}
+	}
+	return holders, w.listPredecessors()
+}
+
 // findWait returns the edge to the wait of a holder. Its waiter is nil if there is none.
 func (q *Queues) findWait(found holder) edge {
 	if w := q.waiters[found.Transaction.Id]; w != nil {
@@ -53,7 +66,7 @@ func (q *Queues) findWait(found holder) edge {
 }
 
 // chooseVictim prefers a transaction that can leave the cycle without an error. Among equals it takes the
-// youngest, so the oldest of a cycle never fails. A wait for an advisory lock is younger than any transaction.
+// youngest, so the oldest of a cycle never fails. A wait for an advisory or table lock is younger than any transaction.
 func chooseVictim(cycle []edge) (*waiter, metapb.LockWaitResult) {
 	slices.SortFunc(cycle, func(a, b edge) int {
 		return cmp.Or(cmp.Compare(b.Transaction.Snapshot, a.Transaction.Snapshot), cmp.Compare(b.getAdvisoryWaitTime(), a.getAdvisoryWaitTime()),
@@ -64,11 +77,12 @@ func chooseVictim(cycle []edge) (*waiter, metapb.LockWaitResult) {
 			return member.waiter, metapb.LockWaitResult_LOCK_WAIT_RESULT_RESTART
 		}
 	}
-	return cycle[0].waiter, metapb.LockWaitResult_LOCK_WAIT_RESULT_DEADLOCK
+	index := slices.IndexFunc(cycle, func(member edge) bool { return member.external == nil || !member.external.IsLastVictim })
+	return cycle[max(index, 0)].waiter, metapb.LockWaitResult_LOCK_WAIT_RESULT_DEADLOCK
 }
 
 func (w *waiter) getAdvisoryWaitTime() int64 {
-	if w.AdvisoryLock == nil {
+	if w.AdvisoryLock == nil && w.external == nil {
 		return 0
 	}
 	return w.StartTime

@@ -39,24 +39,23 @@ func (w *waiter) listPredecessors() (predecessors []*waiter) {
 // in turn. The holders of a queue expire, so that is decided again at least every pollInterval.
 func (q *Queues) yieldsToPredecessor(w *waiter) bool {
 	predecessors := w.listPredecessors()
-	return len(predecessors) > 0 && !q.leadsTo(predecessors, w)
+	return len(predecessors) > 0 && !q.findAwaited(predecessors)[w]
 }
 
-// leadsTo reports whether one of pending waits for target, directly or through others.
-func (q *Queues) leadsTo(pending []*waiter, target *waiter) bool {
-	isVisited := map[*waiter]bool{nil: true}
-	for ; len(pending) > 0 && pending[0] != target; pending = pending[1:] {
+// findAwaited returns pending, and the waiters for which those wait, directly or through others.
+func (q *Queues) findAwaited(pending []*waiter) map[*waiter]bool {
+	isAwaited := map[*waiter]bool{}
+	for ; len(pending) > 0; pending = pending[1:] {
 		current := pending[0]
-		if isVisited[current] {
+		if isAwaited[current] {
 			continue
 		}
-		isVisited[current] = true
-		pending = append(pending, current.listPredecessors()...)
-		for _, found := range current.queue.holders {
-			if found.blocks(current) {
-				pending = append(pending, q.findWait(found).waiter)
-			}
+		isAwaited[current] = true
+		holders, predecessors := q.listEdges(current)
+		pending = append(pending, predecessors...)
+		for _, next := range holders {
+			pending = append(pending, next.waiter)
 		}
 	}
-	return len(pending) > 0
+	return isAwaited
 }

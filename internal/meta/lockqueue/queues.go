@@ -4,7 +4,7 @@
 // what blocked transactions have reported of them, and says who should try next. So it is soft state of
 // the meta leader: a new leader starts empty, and a lost message costs at most pollInterval.
 //
-// Advisory locks, which are in meta's log, use the same queues.
+// Advisory locks, which are in meta's log, use the same queues. The locks of tables and sequences only report their waits.
 //
 // The queues are in meta because it learns first that a holder has ended, and because the waits of all
 // gateways meet there, so that a deadlock is found as soon as its last wait begins.
@@ -26,6 +26,9 @@ import (
 )
 
 const pollInterval = metapb.LockPollInterval
+
+// maxResolutionCount bounds a reply, since hundreds can wait for hundreds of shared holders. A holder that is left out is reported again.
+const maxResolutionCount = 64
 
 var waiterGauge = promauto.NewGauge(prometheus.GaugeOpts{
 	Name: "ordex_meta_lock_waiters", Help: "Transactions that are waiting for a lock.",
@@ -49,8 +52,9 @@ type Queues struct {
 
 // release lists a transaction's undone sequences, for the refusals that preceded the undo and arrive after it.
 type release struct {
-	ranges     []*metapb.SequenceRange
-	expiryTime time.Time
+	ranges []*metapb.SequenceRange
+	// undoTime is that of the last Release.
+	undoTime, expiryTime time.Time
 }
 
 type queue struct {
@@ -79,6 +83,8 @@ type waiter struct {
 	// reply is final once done is closed.
 	reply *metapb.LockWaitReply
 	done  chan struct{}
+	// external is nil unless the wait is in another queue. queue is then empty.
+	external *ExternalWait
 }
 
 func (h holder) blocks(w *waiter) bool {
@@ -99,14 +105,14 @@ func (q *Queues) Release(transactionID uint64, released ...*metapb.SequenceRange
 	q.mutex.Lock()
 	defer q.unlock()
 	q.cancelWait(transactionID)
-	q.recordRelease(transactionID, released)
+	q.recordRelease(transactionID, released, time.Now())
 	q.advanceQueues(q.removeHolders(q.owners[transactionID], func(holder) bool { return true }))
 }
 
-func (q *Queues) recordRelease(transactionID uint64, ranges []*metapb.SequenceRange) {
+func (q *Queues) recordRelease(transactionID uint64, ranges []*metapb.SequenceRange, undoTime time.Time) {
 	if len(ranges) > 0 {
 		// It outlasts the call that reported it.
-		q.releases[transactionID] = release{ranges, time.Now().Add(2 * pollInterval)}
+		q.releases[transactionID] = release{ranges, undoTime, time.Now().Add(2 * pollInterval)}
 	}
 }
 
@@ -219,12 +225,15 @@ func (q *Queues) removeDecided(owners []*owner) (changed []*queue) {
 // the intents of its predecessors resolved, so its resolution replaces theirs.
 func (target *queue) recordResolution(resolution *storepb.Resolution) {
 	isExclusive := resolution.CommitTimestamp != 0 && slices.ContainsFunc(target.holders, func(h holder) bool {
-		return h.Transaction.Id == resolution.TransactionId && h.Mode >= storepb.LockMode_LOCK_MODE_NO_KEY_UPDATE
+		return h.Transaction.Id == resolution.TransactionId && h.Mode.Includes(storepb.LockMode_LOCK_MODE_NO_KEY_UPDATE)
 	})
+	isSame := func(other *storepb.Resolution) bool { return other.TransactionId == resolution.TransactionId }
 	for _, w := range target.waiters {
 		switch reply := w.reply; {
 		case !isExclusive:
-			reply.Resolutions = append(reply.Resolutions, resolution)
+			if len(reply.Resolutions) < maxResolutionCount && !slices.ContainsFunc(reply.Resolutions, isSame) {
+				reply.Resolutions = append(reply.Resolutions, resolution)
+			}
 		case resolution.CommitTimestamp > reply.CommitTimestamp:
 			reply.Resolutions, reply.CommitTimestamp = append(reply.Resolutions[:0], resolution), resolution.CommitTimestamp
 		}

@@ -184,3 +184,29 @@ func TestDeadlockVictim(t *testing.T) {
 		})
 	}
 }
+
+func TestResolutionsOfSharedHoldersAreBoundedAndDistinct(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		reportHolder := func(id, holderID uint64) {
+			request := buildRequest(id, "k", updateMode, holderID)
+			request.Holders[0].Mode = shareMode
+			f.startWaits(request)
+		}
+		reportHolder(2, 1)
+		for holderID := uint64(100); holderID < 100+2*maxResolutionCount; holderID++ {
+			f.commit(holderID, holderID)
+			reportHolder(3, holderID)
+			reportHolder(4, holderID)
+		}
+		f.commit(1, 1000)
+		synctest.Wait()
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		resolvedIDs := map[uint64]bool{}
+		for _, resolution := range f.replies[2].Resolutions {
+			resolvedIDs[resolution.TransactionId] = true
+		}
+		require.Len(f.t, f.replies[2].Resolutions, maxResolutionCount)
+		require.Len(f.t, resolvedIDs, maxResolutionCount)
+	})
+}

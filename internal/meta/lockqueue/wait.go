@@ -60,7 +60,7 @@ func (q *Queues) addWaiter(request *metapb.LockWaitRequest, listHolders func() [
 	q.mutex.Lock()
 	defer q.unlock()
 	id := request.Transaction.Id
-	q.recordRelease(id, request.Released)
+	q.recordRelease(id, request.Released, q.releases[id].undoTime)
 	added := q.resumeOrEnqueue(request)
 	if q.waiters[id] != added {
 		return added
@@ -76,7 +76,7 @@ func (q *Queues) addWaiter(request *metapb.LockWaitRequest, listHolders func() [
 	changed := append(q.removeDecided(reported), target)
 	// Whether a waiting transaction got the keys of its earlier turns decides deadlocks, so it is not presumed.
 	changed = append(changed, q.removeHolders(q.owners[id], func(h holder) bool { return h.Sequence == 0 || q.isReleased(h.LockHolder) })...)
-	changed = append(changed, q.removeHolders(q.owners[request.AliasId], func(h holder) bool { return h.Sequence == 0 })...)
+	changed = append(changed, q.removePresumedHolders(request.AliasId)...)
 	q.advanceQueues(changed)
 	q.breakDeadlocks(added)
 	return added
@@ -95,9 +95,18 @@ func (q *Queues) resumeOrEnqueue(request *metapb.LockWaitRequest) *waiter {
 		target = &queue{key: string(request.Key)}
 		q.queues[target.key] = target
 	}
-	added := &waiter{request, target, &metapb.LockWaitReply{}, make(chan struct{})}
+	added := newWaiter(request, target)
 	index, _ := slices.BinarySearchFunc(target.waiters, request.StartTime+1, func(w *waiter, limit int64) int { return cmp.Compare(w.StartTime, limit) })
 	target.waiters = slices.Insert(target.waiters, index, added)
 	q.waiters[id], q.aliases[request.AliasId] = added, added
 	return added
+}
+
+func newWaiter(request *metapb.LockWaitRequest, target *queue) *waiter {
+	return &waiter{LockWaitRequest: request, queue: target, reply: &metapb.LockWaitReply{}, done: make(chan struct{})}
+}
+
+// removePresumedHolders forgets the turns that were granted to id. It returns the queues to advance.
+func (q *Queues) removePresumedHolders(id uint64) []*queue {
+	return q.removeHolders(q.owners[id], func(h holder) bool { return h.Sequence == 0 })
 }

@@ -27,6 +27,10 @@ func getGroupCount(storeCount int, dataBytes uint64) int {
 	return storeCount * perStore
 }
 
+func (l *layout) hasNewStore() bool {
+	return slices.ContainsFunc(l.stores, func(store *storeState) bool { return store.canReceive() && !store.isSettled })
+}
+
 // countMissingGroups counts a lost group as missing only if all its stores are gone or no group is available,
 // so that a long outage of two zones adds no groups to a cluster that still works.
 func (l *layout) countMissingGroups(initialStoreCount int) int {
@@ -35,10 +39,10 @@ func (l *layout) countMissingGroups(initialStoreCount int) int {
 		if store.canReceive() {
 			storeCount++
 		}
-		// More stores may be starting, and the new groups should be spread over all of them.
-		if store.canReceive() && !store.isSettled && len(l.groups) > 0 {
-			return 0
-		}
+	}
+	// More stores may be starting, and the new groups should be spread over all of them.
+	if l.hasNewStore() && len(l.groups) > 0 {
+		return 0
 	}
 	if storeCount < ReplicaCount || len(l.groups) == 0 && storeCount < initialStoreCount {
 		return 0
@@ -47,8 +51,10 @@ func (l *layout) countMissingGroups(initialStoreCount int) int {
 	groupCount, dataBytes := 0, uint64(0)
 	for _, group := range l.groups {
 		if !areAllLost && l.countLostStores(group) < ReplicaCount {
-			groupCount++
 			dataBytes += group.sizeBytes
+			if !group.isDraining {
+				groupCount++
+			}
 		}
 	}
 	// Losing stores does not make the groups larger.
@@ -60,7 +66,7 @@ func (l *layout) countMissingGroups(initialStoreCount int) int {
 
 func (l *layout) createGroups(initialStoreCount int) {
 	missingCount := l.countMissingGroups(initialStoreCount)
-	if missingCount <= 0 {
+	if missingCount <= 0 || l.reactivateGroups(missingCount) {
 		return
 	}
 	copysets := l.listCopysets()

@@ -33,6 +33,7 @@ type layout struct {
 	// moveCount excludes unavailable groups, whose moves cannot finish.
 	moveCount int
 	updates   []*replicationpb.GroupRecord
+	canDrain  bool
 }
 
 type storeState struct {
@@ -40,7 +41,7 @@ type storeState struct {
 	isLive, isSettled bool
 	// isLost is set if the store's replicas must be replaced.
 	isLost bool
-	// The counts describe the layout once all moves have finished.
+	// The counts describe the layout once all moves have finished, and the draining groups are dropped.
 	replicaCount, leaderCount int
 	incomingMoveCount         int
 	// incomingBytes is the whole size of the incoming replicas, although disk may include a part of it.
@@ -71,6 +72,8 @@ type groupState struct {
 	// mayBeRestarting is set while the group has lacked a leader for at most restartDelay.
 	mayBeRestarting          bool
 	isUnavailable, isUpdated bool
+	// isLosingRanges is set while a draining group's ranges are moving, so that copies of its replicas would be wasted.
+	isDraining, isLosingRanges bool
 }
 
 func (g *groupState) isMoving() bool { return len(g.record.GetTargetStoreIds()) > 0 }
@@ -91,7 +94,7 @@ func newLayout(stores []Store, records []*replicationpb.GroupRecord, seen *obser
 	slices.SortFunc(l.stores, func(a, b *storeState) int { return cmp.Compare(a.ID, b.ID) })
 	shuffleWithinZones(l.stores)
 	for _, record := range records {
-		group := &groupState{record: record, observed: seen.getGroup(record.GetId())}
+		group := &groupState{record: record, observed: seen.getGroup(record.GetId()), isDraining: record.GetIsDraining()}
 		l.lastGroupID = max(l.lastGroupID, record.GetId())
 		if record.GetIsDropped() {
 			l.droppedGroups = append(l.droppedGroups, group)
@@ -157,9 +160,11 @@ func (l *layout) assign(group *groupState, stores []*storeState) {
 
 func (l *layout) adjustCounts(group *groupState, delta int) {
 	for i, store := range group.assigned {
-		store.replicaCount += delta
+		if !group.isDraining {
+			store.replicaCount += delta
+		}
 		store.dataBytes += int64(delta) * int64(group.sizeBytes)
-		if i == 0 {
+		if i == 0 && !group.isDraining {
 			store.leaderCount += delta
 		}
 		if len(group.record.GetStoreIds()) > 0 && !slices.Contains(group.record.GetStoreIds(), store.ID) {

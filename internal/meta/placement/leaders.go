@@ -19,12 +19,13 @@ func getCopysetKey(stores []*storeState) (key copysetKey) {
 	return key
 }
 
-// listCopysets returns the groups of each set of stores, in order of group ID.
+// listCopysets returns the groups of each set of stores, in order of group ID, without the draining ones.
 func (l *layout) listCopysets() map[copysetKey][]*groupState {
 	copysets := map[copysetKey][]*groupState{}
 	for _, group := range l.groups {
-		key := getCopysetKey(group.assigned)
-		copysets[key] = append(copysets[key], group)
+		if key := getCopysetKey(group.assigned); !group.isDraining {
+			copysets[key] = append(copysets[key], group)
+		}
 	}
 	return copysets
 }
@@ -37,7 +38,7 @@ func (l *layout) balanceLeaders() {
 	copysets := l.listCopysets()
 	for _, first := range l.groups {
 		groups, stores := copysets[getCopysetKey(first.assigned)], first.assigned
-		if first != groups[0] {
+		if first.isDraining || first != groups[0] {
 			continue
 		}
 		if stores[0].leaderCount-slices.MinFunc(stores, compareLeaderCounts).leaderCount > len(groups) {

@@ -35,9 +35,18 @@ func (l *layout) startMove(group *groupState, target []*storeState, reason moveR
 	slog.Info("moving a replica", "group", record.GetId(), "from", record.GetStoreIds(), "to", listStoreIDs(target), "reason", reason)
 }
 
+// finishMove records each completed replacement of a voter, and ends the move with the last. Gateways read only from
+// the recorded stores, of which a move of several replicas would otherwise leave too few.
 func (l *layout) finishMove(group *groupState) {
-	if target := group.record.GetTargetStoreIds(); group.isMoving() && hasSameElements(group.leader.GetVoterNodeIds(), target) {
+	current, target, voters := group.record.GetStoreIds(), group.record.GetTargetStoreIds(), group.leader.GetVoterNodeIds()
+	if !group.isMoving() || len(voters) != len(target) {
+		return
+	}
+	storeIDs := slices.DeleteFunc(slices.Concat(target, listStoreIDs(l.listLeaving(group))), func(id uint32) bool { return !slices.Contains(voters, id) })
+	if hasSameElements(voters, target) {
 		l.updateRecord(group, target, nil)
+	} else if hasSameElements(voters, storeIDs) && !hasSameElements(voters, current) {
+		l.updateRecord(group, storeIDs, target)
 	}
 }
 
@@ -86,7 +95,7 @@ func (l *layout) replaceStores(group *groupState, reason moveReason, mustLeave f
 			group.observed.lacksSpace = l.chooseStore(others, 0) != nil
 		case replacement.incomingMoveCount >= maxIncomingMovesPerStore:
 			// It is awaited, or the group would end in a worse zone.
-		case reason != reasonDiskSpace || replacement.hasAmpleSpace(group.sizeBytes) && countInZone(others, replacement.Zone) <= countInZone(others, store.Zone):
+		case reason != reasonDiskSpace || replacement.hasDiskHeadroom(group.sizeBytes) && countInZone(others, replacement.Zone) <= countInZone(others, store.Zone):
 			target[i] = replacement
 		}
 	}

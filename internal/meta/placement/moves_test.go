@@ -70,7 +70,7 @@ func TestLongZoneOutageFillsNoDisk(t *testing.T) {
 			f.runUntilIdle()
 		}
 		for _, store := range f.stores {
-			require.GreaterOrEqual(t, f.GetDiskUsage(store.ID).AvailableBytes, f.capacityBytes/ampleSpaceDivisor)
+			require.GreaterOrEqual(t, f.GetDiskUsage(store.ID).AvailableBytes, f.capacityBytes/diskHeadroomDivisor)
 		}
 		clear(f.isSilent)
 		f.runUntilIdle()
@@ -148,4 +148,25 @@ func TestLostGroupsAreReplacedAndDoNotStopBalancing(t *testing.T) {
 	available := slices.DeleteFunc(slices.Clone(f.records), (*replicationpb.GroupRecord).GetIsUnavailable)
 	assert.Len(t, available, 6)
 	assert.Len(t, f.records, 9)
+}
+
+func TestMoveOfSeveralReplicasRecordsEachReplacement(t *testing.T) {
+	f := newFleet(3, 3)
+	f.holdsMoves = true
+	for i := range 3 {
+		f.stores[i].Decommissioning = true
+		f.addStore(f.stores[i].Zone)
+	}
+	f.runUntilIdle()
+	for _, step := range []struct{ voters, expected []uint32 }{
+		{[]uint32{1, 2, 3, 4}, []uint32{1, 2, 3}},
+		{[]uint32{1, 2, 4}, []uint32{1, 2, 4}},
+		{[]uint32{1, 4, 4}, []uint32{1, 2, 4}},
+		{[]uint32{1, 4, 5}, []uint32{1, 4, 5}},
+	} {
+		f.reportedVoters = map[uint32][]uint32{1: step.voters}
+		f.runUntilIdle()
+		require.ElementsMatch(t, step.expected, f.records[0].GetStoreIds())
+		require.ElementsMatch(t, []uint32{4, 5, 6}, f.records[0].GetTargetStoreIds())
+	}
 }

@@ -47,8 +47,8 @@ type observedGroup struct {
 	nextTaskTime time.Time
 	// formCount counts the epochs formed since the group last had a leader.
 	formCount int
-	// fencedReplicaIDs lists the replicas with which the last epoch was formed.
-	fencedReplicaIDs []uint64
+	// promisedReplicaIDs lists the replicas with which the last epoch was formed.
+	promisedReplicaIDs []uint64
 }
 
 func (g *observedGroup) endRecovery(now time.Time) {

@@ -10,7 +10,7 @@ import (
 
 // shuffleWithinZones permutes the stores of each zone by a hash of their IDs. The order breaks ties in placement, and
 // that of the IDs would not do: machines that register together often share a host, and a group on three of them
-// has no fast replica when that host is busy (journal/full-size.md).
+// has no fast replica when that host is busy (journal/measurements/full-size.md).
 func shuffleWithinZones(stores []*storeState) {
 	storesByZone := map[string][]*storeState{}
 	for _, store := range slices.SortedFunc(slices.Values(stores), compareHashes) {

@@ -26,12 +26,13 @@ func (l *layout) planUpdates(initialStoreCount int) []*replicationpb.GroupRecord
 		}
 		isStable = isStable && (group.isHealthy() || group.observed.isLost || group.isMoving() && len(group.leader.GetHealthyNodeIds()) >= ReplicaCount)
 	}
+	l.drainSurplusGroups()
 	for _, group := range l.groups {
 		if group.observed.isBusy {
 			continue
 		}
 		// A live store that is dropped from a move may already be a voter.
-		if !group.isMoving() {
+		if !group.isMoving() && (!group.isLosingRanges || slices.ContainsFunc(group.assigned, func(store *storeState) bool { return !store.isLive })) {
 			l.replaceStores(group, reasonDecommission, func(store *storeState) bool { return store.Decommissioning })
 		}
 		if !group.isUpdated && group.isUnavailable != group.record.GetIsUnavailable() {
@@ -42,9 +43,10 @@ func (l *layout) planUpdates(initialStoreCount int) []*replicationpb.GroupRecord
 		l.createGroups(initialStoreCount)
 	}
 	if len(l.updates) == 0 && l.moveCount == 0 {
-		l.relieveFullStores()
+		l.moveReplicasOffFullStores()
 	}
-	if isStable && len(l.updates) == 0 {
+	// New stores first get their new groups, which usually leaves no replica to move.
+	if isStable && len(l.updates) == 0 && !l.hasNewStore() {
 		l.balanceReplicas()
 	}
 	if isStable && len(l.updates) == 0 && l.moveCount == 0 {
@@ -58,7 +60,7 @@ func (l *layout) updateRecord(group *groupState, storeIDs, targetStoreIDs []uint
 	record.Version++
 	record.StoreIds, record.TargetStoreIds = storeIDs, targetStoreIDs
 	record.IsRepair = record.IsRepair && len(targetStoreIDs) > 0
-	record.IsUnavailable = group.isUnavailable
+	record.IsUnavailable, record.IsDraining = group.isUnavailable, group.isDraining
 	group.isUpdated = true
 	l.updates = append(l.updates, record)
 	return record
@@ -90,7 +92,7 @@ func (l *layout) chooseStore(others []*storeState, sizeBytes uint64) *storeState
 			continue
 		}
 		// A second replica in a zone is moved again when the missing zone returns.
-		if cost[0] > 0 && candidate.Zone != "" && sizeBytes > 0 && !candidate.hasAmpleSpace(sizeBytes) {
+		if cost[0] > 0 && candidate.Zone != "" && sizeBytes > 0 && !candidate.hasDiskHeadroom(sizeBytes) {
 			continue
 		}
 		for _, other := range others {
@@ -122,7 +124,7 @@ func getCopysetCost(sharedCount int) int {
 func (l *layout) balanceReplicas() {
 	receivers := l.listLeastLoadedPerZone()
 	for _, group := range l.groups {
-		if !group.isHealthy() || group.observed.isBusy {
+		if !group.isHealthy() || group.observed.isBusy || group.isDraining {
 			continue
 		}
 		if target := findBetterStores(group, receivers); target != nil && l.canStartMove() {
@@ -151,7 +153,7 @@ func (l *layout) listLeastLoadedPerZone() []*storeState {
 func findBetterStores(group *groupState, receivers []*storeState) []*storeState {
 	current := group.assigned
 	for _, receiver := range receivers {
-		if slices.Contains(current, receiver) || !receiver.hasAmpleSpace(group.sizeBytes) {
+		if slices.Contains(current, receiver) || !receiver.hasDiskHeadroom(group.sizeBytes) {
 			continue
 		}
 		for i, donor := range current {

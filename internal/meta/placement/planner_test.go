@@ -33,6 +33,10 @@ type fleet struct {
 	diskBytes     map[uint32]uint64
 	// holdsMoves keeps moves from completing.
 	holdsMoves bool
+	// losesRanges says that the draining groups still have ranges, which are moving.
+	losesRanges bool
+	// reportedVoters overrides the voters of a group, by its ID.
+	reportedVoters map[uint32][]uint32
 	// Stores with IDs up to stalledCount are stalled, and still lead their groups.
 	stalledCount uint32
 
@@ -74,6 +78,10 @@ func (f *fleet) GetGroupBytes(uint32) (uint64, bool) {
 	return f.groupBytes, true
 }
 
+func (*fleet) CanDrainGroups() bool { return true }
+
+func (f *fleet) IsLosingRanges(uint32) bool { return f.losesRanges }
+
 func (f *fleet) GetDiskUsage(storeID uint32) diskspace.Usage {
 	capacityBytes := cmp.Or(f.diskBytes[storeID], f.capacityBytes)
 	usage := diskspace.Usage{CapacityBytes: capacityBytes, AvailableBytes: capacityBytes}
@@ -91,6 +99,9 @@ func (f *fleet) deliverReports() {
 		voters := record.GetStoreIds()
 		if len(record.GetTargetStoreIds()) > 0 && !f.holdsMoves {
 			voters = record.GetTargetStoreIds()
+		}
+		if reported := f.reportedVoters[record.GetId()]; reported != nil {
+			voters = reported
 		}
 		if healthy := slices.DeleteFunc(slices.Clone(voters), func(id uint32) bool { return f.isSilent[id] }); len(healthy) > 0 {
 			reports[healthy[0]].Replicas = append(reports[healthy[0]].Replicas, &replicationpb.ReplicaReport{
@@ -257,4 +268,15 @@ func TestStalledStoresKeepTheirGroupsAvailableAndAreReplaced(t *testing.T) {
 	for _, group := range f.buildLayout().groups {
 		assert.NotContains(t, listStoreIDs(group.assigned), uint32(1))
 	}
+}
+
+func TestStoresThatStartInSuccessionMoveNoReplica(t *testing.T) {
+	f := newFleet(6, 3)
+	for index := range 6 {
+		f.addStore(fmt.Sprint("zone", index%3))
+		f.runRound()
+	}
+	f.runUntilIdle()
+	assert.Zero(t, f.moveCount)
+	f.checkBalance(t, 3)
 }

@@ -22,13 +22,15 @@ type recovery struct {
 	isStalled bool
 	// requiresLeader limits the attempt to a group whose leader answers.
 	requiresLeader bool
-	// fencedReplicaIDs is the result of the last attempt that formed an epoch.
-	fencedReplicaIDs []uint64
+	// promisedReplicaIDs is the result of the last attempt that formed an epoch.
+	promisedReplicaIDs []uint64
+	// needsReplacement is true if that epoch has not helped, and one of current is lost. Another may be too full to catch up.
+	needsReplacement bool
 	// current and assigned are the group's stores before and after its move.
 	current, assigned, candidates []replication.Node
 }
 
-func (r recovery) execute(ctx context.Context) (fencedReplicaIDs []uint64, problem error) {
+func (r recovery) execute(ctx context.Context) (promisedReplicaIDs []uint64, problem error) {
 	groupID := r.record.GetId()
 	coordinator := r.config.Coordinator
 	directory := r.config.Directory
@@ -38,6 +40,7 @@ func (r recovery) execute(ctx context.Context) (fencedReplicaIDs []uint64, probl
 	if !hasLeader && 2*survey.VoterCount > ReplicaCount && r.leaderlessFor < electionDeadline {
 		return nil, nil
 	}
+	r.needsReplacement = r.needsReplacement && !r.hasReturnedReplica(r.current, responses, survey.Epoch)
 	voters, err := r.chooseVoters(responses)
 	endsStall := r.isStalled && hasStalledLeader(responses, survey.Epoch) && r.hasReturnedReplica(voters, responses, survey.Epoch)
 	if hasLeader && !endsStall {
@@ -46,24 +49,24 @@ func (r recovery) execute(ctx context.Context) (fencedReplicaIDs []uint64, probl
 	if err != nil {
 		return nil, err
 	}
-	fencedRecord := proto.CloneOf(r.record)
-	fencedRecord.Version, fencedRecord.Epoch = r.record.GetVersion()+1, survey.Epoch+1
-	if err := directory.PutGroups(ctx, []*replicationpb.GroupRecord{fencedRecord}); err != nil {
-		return nil, fmt.Errorf("record epoch %d: %w", fencedRecord.GetEpoch(), err)
+	nextRecord := proto.CloneOf(r.record)
+	nextRecord.Version, nextRecord.Epoch = r.record.GetVersion()+1, survey.Epoch+1
+	if err := directory.PutGroups(ctx, []*replicationpb.GroupRecord{nextRecord}); err != nil {
+		return nil, fmt.Errorf("record epoch %d: %w", nextRecord.GetEpoch(), err)
 	}
 	// Only now is the required position final.
 	required := directory.GetRequiredPosition(groupID)
-	fenced := coordinator.Fence(ctx, groupID, fencedRecord.GetEpoch(), required, replication.ListResponders(responses))
-	if err := coordinator.Form(ctx, groupID, fencedRecord.GetEpoch(), fencedRecord.GetVersion(), voters, fenced); err != nil {
-		return nil, fmt.Errorf("form epoch %d: %w", fencedRecord.GetEpoch(), err)
+	promised := coordinator.RequestPromises(ctx, groupID, nextRecord.GetEpoch(), required, replication.ListResponders(responses))
+	if err := coordinator.Form(ctx, groupID, nextRecord.GetEpoch(), nextRecord.GetVersion(), voters, promised); err != nil {
+		return nil, fmt.Errorf("form epoch %d: %w", nextRecord.GetEpoch(), err)
 	}
 	if r.record.GetEpoch() > 0 {
-		slog.Info("re-formed a group", "group", groupID, "epoch", fencedRecord.GetEpoch(), "required", required)
+		slog.Info("re-formed a group", "group", groupID, "epoch", nextRecord.GetEpoch(), "required", required)
 	}
-	for _, response := range fenced {
-		fencedReplicaIDs = append(fencedReplicaIDs, response.State.GetReport().GetReplicaId())
+	for _, response := range promised {
+		promisedReplicaIDs = append(promisedReplicaIDs, response.State.GetReport().GetReplicaId())
 	}
-	return fencedReplicaIDs, nil
+	return promisedReplicaIDs, nil
 }
 
 // isLeadershipDenied reports whether each node that a response names as the leader has answered that it knows none.
@@ -100,33 +103,44 @@ func (r recovery) hasReturnedReplica(voters []replication.Node, responses []repl
 	return slices.ContainsFunc(responses, func(response replication.Response) bool {
 		report := response.State.GetReport()
 		return slices.Contains(voters, response.Node) && hasEntries(response.State) && !isVoterOf(report, epoch) &&
-			!slices.Contains(r.fencedReplicaIDs, report.GetReplicaId())
+			!slices.Contains(r.promisedReplicaIDs, report.GetReplicaId())
 	})
 }
 
 func hasEntries(state *replicationpb.ReplicaState) bool { return state.GetLast().GetIndex() > 0 }
 
 // chooseVoters returns the first of current and assigned in which a quorum holds the required position, or else has
-// some data, or else answers.
+// some data, or else answers. With needsReplacement, it returns assigned if a quorum of that answers.
 func (r recovery) chooseVoters(responses []replication.Response) ([]replication.Node, error) {
 	source, found := replication.ChooseSource(responses)
 	if !found {
 		return nil, fmt.Errorf("no reachable replica holds acknowledged position %v; restart the missing stores among %v with their data",
 			r.config.Directory.GetRequiredPosition(r.record.GetId()), r.record.GetStoreIds())
 	}
+	addSource := func(voters []replication.Node) []replication.Node {
+		if slices.Contains(voters, source.Node) {
+			return voters
+		}
+		return append(slices.Clip(voters), source.Node)
+	}
+	current, assigned := addSource(r.current), addSource(r.assigned)
 	isAny := func(*replicationpb.ReplicaState) bool { return true }
+	if r.needsReplacement && hasEligibleQuorum(assigned, responses, isAny) {
+		return assigned, nil
+	}
 	for _, isEligible := range []func(*replicationpb.ReplicaState) bool{(*replicationpb.ReplicaState).GetHoldsRequired, hasEntries, isAny} {
-		for _, voters := range [][]replication.Node{r.current, r.assigned} {
-			if !slices.Contains(voters, source.Node) {
-				voters = append(slices.Clip(voters), source.Node)
-			}
-			eligible := slices.DeleteFunc(slices.Clone(responses), func(response replication.Response) bool {
-				return !slices.Contains(voters, response.Node) || !isEligible(response.State)
-			})
-			if 2*len(eligible) > len(voters) {
+		for _, voters := range [][]replication.Node{current, assigned} {
+			if hasEligibleQuorum(voters, responses, isEligible) {
 				return voters, nil
 			}
 		}
 	}
 	return nil, fmt.Errorf("fewer than a majority of stores %v are reachable", r.record.GetStoreIds())
+}
+
+func hasEligibleQuorum(voters []replication.Node, responses []replication.Response, isEligible func(*replicationpb.ReplicaState) bool) bool {
+	eligible := slices.DeleteFunc(slices.Clone(responses), func(response replication.Response) bool {
+		return !slices.Contains(voters, response.Node) || !isEligible(response.State)
+	})
+	return 2*len(eligible) > len(voters)
 }

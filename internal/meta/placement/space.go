@@ -1,10 +1,11 @@
 package placement
 
-// ampleSpaceDivisor gives the part of a disk that stays free after a copy that restores no redundancy.
-const ampleSpaceDivisor = 5
+// diskHeadroomDivisor gives the part of a disk that stays free after a copy that restores no redundancy.
+const diskHeadroomDivisor = 5
 
-// setSizes completes a new layout with the reported sizes.
+// setSizes completes a new layout with the reported sizes, and the progress of the draining groups.
 func (l *layout) setSizes(directory Directory) {
+	l.canDrain = directory.CanDrainGroups()
 	for _, store := range l.stores {
 		store.disk = directory.GetDiskUsage(store.ID)
 	}
@@ -12,6 +13,7 @@ func (l *layout) setSizes(directory Directory) {
 		l.adjustCounts(group, -1)
 		group.sizeBytes, group.isSizeReported = directory.GetGroupBytes(group.record.GetId())
 		l.adjustCounts(group, 1)
+		group.isLosingRanges = group.isDraining && l.canDrain && directory.IsLosingRanges(group.record.GetId())
 	}
 }
 
@@ -21,13 +23,13 @@ func (s *storeState) hasSpace(sizeBytes uint64) bool {
 	return sizeBytes == 0 || s.disk.CanFit(uint64(s.incomingBytes)+sizeBytes+s.disk.GetReserveBytes())
 }
 
-func (s *storeState) hasAmpleSpace(sizeBytes uint64) bool {
+func (s *storeState) hasDiskHeadroom(sizeBytes uint64) bool {
 	return s.hasSpace(sizeBytes) &&
-		(s.disk.CapacityBytes == 0 || s.disk.AvailableBytes >= uint64(s.incomingBytes)+sizeBytes+s.disk.CapacityBytes/ampleSpaceDivisor)
+		(s.disk.CapacityBytes == 0 || s.disk.AvailableBytes >= uint64(s.incomingBytes)+sizeBytes+s.disk.CapacityBytes/diskHeadroomDivisor)
 }
 
-// relieveFullStores moves one replica off each store that is at its reserve.
-func (l *layout) relieveFullStores() {
+// moveReplicasOffFullStores moves one replica off each store that is at its reserve.
+func (l *layout) moveReplicasOffFullStores() {
 	for _, full := range l.stores {
 		if !full.isLive || !full.disk.IsAtReserve() {
 			continue

@@ -56,6 +56,10 @@ type Directory interface {
 	// GetGroupBytes and GetDiskUsage return the last reported values, or zero. The Supervisor calls them under its lock.
 	GetGroupBytes(groupID uint32) (sizeBytes uint64, isReported bool)
 	GetDiskUsage(storeID uint32) diskspace.Usage
+	// CanDrainGroups reports whether something moves the ranges of a draining group away, and IsLosingRanges
+	// whether that is making progress. The Supervisor calls them under its lock too.
+	CanDrainGroups() bool
+	IsLosingRanges(groupID uint32) bool
 	// GetRequiredPosition returns the highest position of the group that a record
 	// in meta depends on.
 	GetRequiredPosition(groupID uint32) replication.Position
@@ -236,7 +240,6 @@ func (r *run) runRound(ctx context.Context) []*replicationpb.GroupRecord {
 		}
 	}
 	updates := current.planUpdates(r.config.InitialStoreCount)
-	hasNewStore := slices.ContainsFunc(current.stores, func(store *storeState) bool { return store.canReceive() && !store.isSettled })
-	r.isSettled = len(updates) == 0 && !hasNewStore && !slices.ContainsFunc(current.groups, func(group *groupState) bool { return !group.isHealthy() })
+	r.isSettled = len(updates) == 0 && !current.hasNewStore() && !slices.ContainsFunc(current.groups, func(group *groupState) bool { return !group.isHealthy() })
 	return updates
 }

@@ -24,13 +24,13 @@ const (
 
 // task calls the stores of one group. It returns the replicas with which it formed an
 // epoch, if it did, and why the group is unavailable.
-type task func(ctx context.Context) (fencedReplicaIDs []uint64, problem error)
+type task func(ctx context.Context) (promisedReplicaIDs []uint64, problem error)
 
 func (r *run) startTask(ctx context.Context, group *observedGroup, execute task) {
 	group.isBusy = true
 	r.taskCount++
 	r.tasks.Go(func() {
-		fencedReplicaIDs, problem := execute(ctx)
+		promisedReplicaIDs, problem := execute(ctx)
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.taskCount--
@@ -40,8 +40,8 @@ func (r *run) startTask(ctx context.Context, group *observedGroup, execute task)
 		if problem != nil {
 			group.problem = problem.Error()
 		}
-		if len(fencedReplicaIDs) > 0 {
-			group.fencedReplicaIDs = fencedReplicaIDs
+		if len(promisedReplicaIDs) > 0 {
+			group.promisedReplicaIDs = promisedReplicaIDs
 			group.nextTaskTime = time.Now().Add(formingDelay << min(group.formCount, maxFormingDoublings))
 			group.leaderlessSince = time.Now()
 			group.formCount++
@@ -73,7 +73,7 @@ func (r *run) chooseTask(l *layout, group *groupState, now time.Time) task {
 	}
 	hasLeader := group.leader != nil || r.observations.hasLeaderContact(observed, record.GetEpoch(), now)
 	isStalled := observed.stalledTerm != 0 && now.Sub(observed.stalledSince) > stallDelay
-	mayEndStall := isStalled && hasUnfencedNonVoter(group, stores)
+	mayEndStall := isStalled && hasNonVoterWithoutPromise(group, stores)
 	if record.GetIsDropped() || hasLeader && !mayEndStall {
 		return nil
 	}
@@ -87,20 +87,21 @@ func (r *run) chooseTask(l *layout, group *groupState, now time.Time) task {
 	}
 	attempt := recovery{
 		config: r.config, record: record, leaderlessFor: now.Sub(observed.leaderlessSince),
-		isStalled: isStalled, requiresLeader: hasLeader, fencedReplicaIDs: observed.fencedReplicaIDs,
-		current: listNodes(l.getStores(record.GetStoreIds())), assigned: listNodes(group.assigned),
+		isStalled: isStalled, requiresLeader: hasLeader, promisedReplicaIDs: observed.promisedReplicaIDs,
+		needsReplacement: observed.formCount > 0 && l.countLostStores(group) > 0,
+		current:          listNodes(l.getStores(record.GetStoreIds())), assigned: listNodes(group.assigned),
 		// A replica that is about to be removed may be the last with the required position.
 		candidates: listNodes(slices.Concat(stores, strays)),
 	}
 	return attempt.execute
 }
 
-// hasUnfencedNonVoter reports whether one of stores reports a replica that waits for a vote, and was not part of the last re-formation.
-func hasUnfencedNonVoter(group *groupState, stores []*storeState) bool {
+// hasNonVoterWithoutPromise reports whether one of stores reports a replica that waits for a vote, and was not part of the last re-formation.
+func hasNonVoterWithoutPromise(group *groupState, stores []*storeState) bool {
 	return slices.ContainsFunc(stores, func(store *storeState) bool {
 		report := group.observed.reports[store.ID]
 		return store.isLive && report != nil && !isVoterOf(report, group.record.GetEpoch()) &&
-			!slices.Contains(group.observed.fencedReplicaIDs, report.GetReplicaId())
+			!slices.Contains(group.observed.promisedReplicaIDs, report.GetReplicaId())
 	})
 }
 

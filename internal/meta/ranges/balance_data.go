@@ -24,29 +24,36 @@ func (p *plan) balanceData(x *indexStatistics, floor int) {
 	if x.isFillingNewGroups {
 		tolerance, x.isBalancing = fillTolerance*fairBytes, true
 		decisionCount := p.decisionCount
-		defer func() { x.isFillingNewGroups = p.decisionCount > decisionCount || p.hasExhaustedGroup() }()
+		defer func() { x.isFillingNewGroups = p.decisionCount > decisionCount || p.mayFillLater(x) }()
 	}
 	if x.totalBytes <= tolerance {
 		return
 	}
-	sizes := x.sumGroupBytes(len(p.budgets))
+	sizes := x.sumGroupBytes(len(p.moveBudgets))
 	loads := make([]float64, len(sizes))
 	for i := range x.ranges {
-		loads[x.ranges[i].GroupID] += x.ranges[i].load
+		loads[x.ranges[i].getFutureOwner()] += x.ranges[i].load
 	}
 	// The shuffle spreads the indexes that have fewer ranges than there are groups.
 	candidates := slices.Clone(p.groupIDs)
+	if !x.isFillingNewGroups {
+		candidates = slices.DeleteFunc(candidates, func(id uint32) bool { return sizes[id] < fairBytes && p.hasBusyStore(id) })
+	}
 	p.random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	compareSizes := func(a, b uint32) int { return cmp.Compare(sizes[a], sizes[b]) }
 	var owned [][]*rangeStatistics
+	hasExhaustedGroup := false
 	for step := range maxRoundSteps {
+		previousCount := len(candidates)
 		candidates = p.removeExhaustedGroups(candidates)
+		hasExhaustedGroup = hasExhaustedGroup || len(candidates) < previousCount
 		if len(candidates) < 2 {
 			return
 		}
 		source := slices.MaxFunc(candidates, compareSizes)
 		destination, found := p.chooseDestination(candidates, sizes)
-		if !found {
+		// The groups at the extremes may only be waiting for their budgets, and ranges would move twice without them.
+		if !found || hasExhaustedGroup && (sizes[source] <= fairBytes || sizes[destination] >= fairBytes) {
 			return
 		}
 		gap := sizes[source] - sizes[destination]
@@ -69,11 +76,12 @@ func (p *plan) balanceData(x *indexStatistics, floor int) {
 		}
 		isConfirmed := r != nil && p.confirmSizes(x, slices.Concat(owned[source], owned[destination]), r, gap)
 		if isConfirmed && canNarrowGap(x.getBytes(r), gap) {
-			sizes[source] -= x.getBytes(r)
-			sizes[destination] += x.getBytes(r)
-			loads[source] -= r.load
-			loads[destination] += r.load
-			p.move(x, r, destination)
+			if p.tryMove(x, r, destination) {
+				sizes[source] -= x.getBytes(r)
+				sizes[destination] += x.getBytes(r)
+				loads[source] -= r.load
+				loads[destination] += r.load
+			}
 			continue
 		}
 		if isConfirmed && gap > splitTolerance && !r.isUnsplittable && x.getBytes(r) > p.getMinSplitBytes()/2 {
@@ -85,19 +93,15 @@ func (p *plan) balanceData(x *indexStatistics, floor int) {
 	}
 }
 
-func (p *plan) hasExhaustedGroup() bool {
-	return slices.ContainsFunc(p.groupIDs, func(id uint32) bool { return p.budgets[id] <= 0 })
-}
-
 func (p *plan) removeExhaustedGroups(groupIDs []uint32) []uint32 {
-	return slices.DeleteFunc(groupIDs, func(id uint32) bool { return p.budgets[id] <= 0 })
+	return slices.DeleteFunc(groupIDs, func(id uint32) bool { return p.moveBudgets[id] <= 0 })
 }
 
 // sumGroupBytes returns the bytes of x in each group, indexed by group ID.
 func (x *indexStatistics) sumGroupBytes(groupIDLimit int) []float64 {
 	sizes := make([]float64, groupIDLimit)
 	for i := range x.ranges {
-		sizes[x.ranges[i].GroupID] += x.getBytes(&x.ranges[i])
+		sizes[x.ranges[i].getFutureOwner()] += x.getBytes(&x.ranges[i])
 	}
 	return sizes
 }
@@ -128,7 +132,8 @@ func (p *plan) isEvenOnStores(x *indexStatistics, sizes []float64) bool {
 func (x *indexStatistics) groupRanges(groupIDLimit int) [][]*rangeStatistics {
 	owned := make([][]*rangeStatistics, groupIDLimit)
 	for i := range x.ranges {
-		owned[x.ranges[i].GroupID] = append(owned[x.ranges[i].GroupID], &x.ranges[i])
+		groupID := x.ranges[i].getFutureOwner()
+		owned[groupID] = append(owned[groupID], &x.ranges[i])
 	}
 	return owned
 }
@@ -143,7 +148,7 @@ func (p *plan) chooseRange(x *indexStatistics, candidates []*rangeStatistics, ga
 	fittingBytes := 0.0
 	for _, r := range candidates {
 		switch size := x.getBytes(r); {
-		case p.now.Before(r.movableAt) || r.load >= p.config.HotLoad/2:
+		case !p.canMove(r) || r.load >= p.config.HotLoad/2:
 		case !canNarrowGap(size, gap):
 			oversized = r
 		case size > fittingBytes:
@@ -162,7 +167,7 @@ func (p *plan) chooseByLoad(x *indexStatistics, candidates []*rangeStatistics, g
 	minDistance := math.Inf(1)
 	for _, r := range candidates {
 		size := x.getBytes(r)
-		if size == 0 || p.now.Before(r.movableAt) || !canNarrowGap(size, gap) || r.load >= p.config.HotLoad/2 {
+		if size == 0 || !p.canMove(r) || !canNarrowGap(size, gap) || r.load >= p.config.HotLoad/2 {
 			continue
 		}
 		if distance := math.Abs(r.load/size - loadGap/gap); distance < minDistance {

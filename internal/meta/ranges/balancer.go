@@ -1,6 +1,7 @@
 package ranges
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"log/slog"
@@ -44,36 +45,34 @@ type Balancer struct {
 	// scrubBudget is in bytes, and is negative after a scan that exceeded it.
 	scrubBudget float64
 	surveys     map[uint32]*survey
-	// maxGroupCount is the highest number of groups that were all healthy.
-	maxGroupCount int
+	// The groups up to lastFilledGroupID have their share of the ranges. If fillGoalID is higher, those up to it are being filled.
+	lastFilledGroupID, fillGoalID uint32
 	// settledGroupCount is the number of healthy groups if the last round found nothing to do, and otherwise 0.
 	settledGroupCount atomic.Int64
+	progress          atomic.Pointer[metapb.BalancingProgress]
+
+	// pauseMutex guards pauseDeadline, and is held while edits are proposed.
+	pauseMutex    wait.Mutex
+	pauseDeadline time.Time
 
 	mutex       sync.Mutex
 	samples     []*storepb.LoadSample
 	rangeCounts map[uint32]RangeCounts
+	storeLoads  map[uint32]StoreLoad
+	drains      map[uint32]drain
 }
 
 // NewBalancer returns a balancer to which the sizes of all existing ranges are unknown.
 func NewBalancer(cluster Cluster, config BalancerConfig) *Balancer {
 	config.setDefaults()
 	b := &Balancer{cluster: cluster, config: config, hotSince: map[uint32]time.Time{}, random: rand.New(rand.NewPCG(rand.Uint64(), 0))}
-	b.surveys = map[uint32]*survey{}
+	b.surveys, b.storeLoads = map[uint32]*survey{}, map[uint32]StoreLoad{}
 	b.measure = func(ctx context.Context, request *storepb.MeasureRequest) ([]*storepb.SpanSize, time.Duration, error) {
 		start := time.Now()
 		sizes, err := MeasureSpans(ctx, cluster.Node, cluster.Machine.GetView().Topology, request)
 		return sizes, time.Since(start), err
 	}
 	return b
-}
-
-// AddSamples queues the samples of a heartbeat. It does not block.
-func (b *Balancer) AddSamples(samples []*storepb.LoadSample) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if len(b.samples) < maxQueuedSamples {
-		b.samples = append(b.samples, samples...)
-	}
 }
 
 // Run balances until ctx ends.
@@ -112,36 +111,85 @@ func (b *Balancer) followView(view *feed.View, now time.Time) []*indexStatistics
 	return indexes
 }
 
+// followMoves marks the ranges that transfers move, and notes the moves that have failed since the last round.
+func (b *Balancer) followMoves(transfers []*metapb.MoveRecord, now time.Time) {
+	var unswitched []indexedRange
+	for _, x := range b.indexes {
+		x.isMoving = false
+		for i := range x.ranges {
+			r := &x.ranges[i]
+			if r.getFutureOwner() != r.GroupID {
+				unswitched = append(unswitched, indexedRange{r, x})
+			} else if r.destinationID != 0 {
+				r.reportedAt = now.Add(diskReportDelay)
+			}
+			r.destinationID = 0
+		}
+	}
+	for _, record := range transfers {
+		for _, span := range record.Move.Spans {
+			x := b.indexes[encoding.GetIndexID(span.Start)]
+			if x == nil {
+				continue
+			}
+			for i := x.findRange(span.Start); i < len(x.ranges) && bytes.Compare(x.ranges[i].Start, span.End) < 0; i++ {
+				if x.ranges[i].GroupID == record.Move.SourceGroupId {
+					x.ranges[i].destinationID, x.isMoving = record.Move.DestinationGroupId, true
+				}
+			}
+		}
+	}
+	for _, r := range unswitched {
+		if r.destinationID == 0 {
+			r.movableAt, r.index.retryAt = now.Add(moveRetryDelay), now.Add(moveRetryDelay)
+		}
+	}
+}
+
 func (b *Balancer) runRound(ctx context.Context, now time.Time, elapsed time.Duration) error {
 	// The moves are read before the view, so that a switch in between cannot go unnoticed by both.
-	isMoving := slices.ContainsFunc(b.cluster.Machine.ListMoves(), func(record *metapb.MoveRecord) bool {
-		return record.Phase == metapb.MovePhase_MOVE_PHASE_TRANSFERRING
+	transfers := slices.DeleteFunc(b.cluster.Machine.ListMoves(), func(record *metapb.MoveRecord) bool {
+		return record.Phase != metapb.MovePhase_MOVE_PHASE_TRANSFERRING
 	})
+	// An operator's command has a layout of its own in mind.
+	isOperatorMoving := slices.ContainsFunc(transfers, func(record *metapb.MoveRecord) bool { return !record.Automatic })
 	view := b.cluster.Machine.GetView()
 	indexes := b.followView(&view, now)
-	groupIDs := b.listHealthyGroups(view.Topology)
+	b.followMoves(transfers, now)
+	healthyIDs := b.listHealthyGroups(view.Topology)
+	healthyCount := len(healthyIDs)
 	b.applySamples()
 	b.surveyGroups(ctx, now, view.Topology, indexes)
 	for _, x := range indexes {
 		x.endRound(elapsed)
 	}
 	b.publishRangeCounts(indexes)
-	if len(groupIDs) == 0 || b.config.Disabled {
+	utilizations, totals := b.updateStoreLoads(view.Topology, elapsed), sumGroupTotals(indexes, len(view.Topology.Groups))
+	isDraining := b.trackDrains(now, view.Topology, totals)
+	defer func() { b.updateProgress(uint64(b.estimateRemainingBytes(view.Topology, totals)), elapsed) }()
+	p := newPlan(b.config, now, b.random, view.Topology, healthyIDs, indexes)
+	if len(p.groupIDs) == 0 || b.config.Disabled {
 		return nil
 	}
 
-	b.detectGrowth(len(groupIDs), len(view.Topology.ListGroups()), indexes)
-	p := newPlan(b.config, now, b.random, groupIDs, len(view.Topology.Groups), indexes)
-	p.topology = view.Topology
-	p.setFreeSpace(func(groupID uint32) float64 { return b.getFreeDiskShare(view.Topology.GetGroup(groupID)) })
-	for _, groupID := range groupIDs {
-		p.isLowOnSpace[groupID] = p.isLowOnSpace[groupID] || b.cluster.isNearReserve(view.Topology.GetGroup(groupID))
+	if err := b.trackFilling(ctx, view.Topology, healthyCount, indexes); err != nil {
+		return err
 	}
+	p.setUtilizations(utilizations)
+	p.setFreeSpace(func(groupID uint32) float64 { return b.getFreeDiskShare(view.Topology.GetGroup(groupID)) })
+	p.setSpareBytes(b.cluster.GetDiskUsage, indexes)
 	b.random.Shuffle(len(indexes), func(i, j int) { indexes[i], indexes[j] = indexes[j], indexes[i] })
+	if b.wasPausedSince(now.Add(-elapsed)) {
+		p.planDuringPause(indexes, len(transfers) > 0)
+		return b.executePlan(ctx, p)
+	}
 	b.scrubBudget = min(b.scrubBudget, 0) + scrubBytesPerSecond*elapsed.Seconds()
 	for _, x := range indexes {
 		p.splitLargeRanges(x)
-		if !x.isLoading && !isMoving {
+		if isDraining && !isOperatorMoving {
+			p.evacuateRanges(x, p.isDraining)
+		}
+		if !x.isLoading && !isOperatorMoving {
 			p.shedData(x)
 			floor := b.cluster.Machine.GetRangeFloor(x.id)
 			p.balanceData(x, floor)
@@ -149,26 +197,14 @@ func (b *Balancer) runRound(ctx context.Context, now time.Time, elapsed time.Dur
 		}
 		b.scrubBudget = p.scrub(x, b.scrubBudget)
 	}
-	if !isMoving {
+	if !isOperatorMoving {
 		p.balanceLoad(indexes, b.hotSince)
 	}
 	b.settledGroupCount.Store(0)
-	if !isMoving && len(p.moves)+len(p.splitKeys) == 0 && !p.hasPendingDecision && !slices.ContainsFunc(indexes, p.isUnsettled) {
-		b.settledGroupCount.Store(int64(len(groupIDs)))
+	if len(transfers)+len(p.moves)+len(p.splitKeys) == 0 && !p.hasPendingDecision && !b.isFilling() && !isDraining && !slices.ContainsFunc(indexes, p.isUnsettled) {
+		b.settledGroupCount.Store(int64(healthyCount))
 	}
 	return b.executePlan(ctx, p)
-}
-
-// detectGrowth makes every index give new groups their share, once those are all ready.
-func (b *Balancer) detectGrowth(healthyCount, groupCount int, indexes []*indexStatistics) {
-	b.maxGroupCount = cmp.Or(b.maxGroupCount, groupCount)
-	if healthyCount < groupCount || groupCount <= b.maxGroupCount {
-		return
-	}
-	b.maxGroupCount = groupCount
-	for _, x := range indexes {
-		x.isFillingNewGroups = true
-	}
 }
 
 // IsSettled reports whether the last round saw all groups healthy, and found no range to split or move.
@@ -192,7 +228,7 @@ func (b *Balancer) applySamples() {
 
 func (b *Balancer) listHealthyGroups(topology *feed.Topology) (groupIDs []uint32) {
 	for _, group := range topology.ListGroups() {
-		if status := b.cluster.GetGroupStatus(group.Id); status.LeaderStoreID != 0 && !status.UnderReplicated {
+		if status := b.cluster.GetGroupStatus(group.Id); status.LeaderStoreID != 0 && !status.UnderReplicated && b.cluster.Machine.CanOwnRanges(group.Id) {
 			groupIDs = append(groupIDs, group.Id)
 		}
 	}
@@ -211,6 +247,8 @@ func (b *Balancer) getFreeDiskShare(group *feed.Group) float64 {
 }
 
 func (b *Balancer) executePlan(ctx context.Context, p *plan) error {
+	// After a switch, the source would report an empty range.
+	p.measurements = slices.DeleteFunc(p.measurements, func(m measurement) bool { return m.target.destinationID != 0 })
 	if len(p.moves) > 0 {
 		slog.Info("moving ranges", "move_count", len(p.moves))
 		if err := b.cluster.Propose(ctx, metapb.MethodBeginMoves, &metapb.BeginMovesCommand{Moves: p.moves, Automatic: true}, nil); err != nil {
@@ -219,11 +257,7 @@ func (b *Balancer) executePlan(ctx context.Context, p *plan) error {
 	}
 	splitKeys, measureErr := b.measureRanges(ctx, p.now, p.measurements)
 	edits := &metapb.EditRangesCommand{SplitKeys: append(splitKeys, p.splitKeys...), MergeKeys: p.mergeKeys, Automatic: true}
-	if len(edits.SplitKeys)+len(edits.MergeKeys) == 0 {
-		return measureErr
-	}
-	slog.Info("editing ranges", "split_count", len(edits.SplitKeys), "merge_count", len(edits.MergeKeys))
-	return cmp.Or(b.cluster.Propose(ctx, metapb.MethodEditRanges, edits, nil), measureErr)
+	return cmp.Or(b.proposeEdits(ctx, p.now, edits), measureErr)
 }
 
 // measureRanges makes one request per group and split size, and returns the split keys of the ranges

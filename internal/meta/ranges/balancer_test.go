@@ -2,6 +2,7 @@ package ranges
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -12,8 +13,10 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/diskspace"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/meta/placement"
@@ -40,6 +43,9 @@ type simulation struct {
 	unhealthyGroupID       uint32
 	movedRows, scannedRows int64
 	rangeScanDuration      time.Duration
+	// holdsMove, unless nil, keeps a move from being decided, and cancelsMoves cancels the others.
+	holdsMove    func(*storepb.Move) bool
+	cancelsMoves bool
 	// usedDiskShares is keyed by store ID, which is also the ID of the store's group.
 	usedDiskShares map[uint32]float64
 }
@@ -55,6 +61,7 @@ func encodeRow(row int64) []byte {
 
 func newSimulation(t testing.TB, groupCount int, splitRows ...int64) *simulation {
 	s := &simulation{Driver: statetest.NewDriver(t, statetest.ListAddresses(groupCount)...), t: t, random: rand.New(rand.NewPCG(1, 0)), now: time.Unix(0, 0)}
+	s.Run(metapb.MethodRaiseVersion, &metapb.ClusterVersion{Version: uint32(version.Sale)}, nil)
 	s.changeLeader()
 	change := statetest.NewTableChange(tableID)
 	for _, row := range splitRows {
@@ -111,10 +118,10 @@ func (s *simulation) measure(_ context.Context, request *storepb.MeasureRequest)
 func (s *simulation) sample(readCount, writeCount int64, pickRow func() int64) {
 	const sampleCount = 100
 	for range sampleCount {
-		s.balancer.AddSamples([]*storepb.LoadSample{{
+		s.balancer.AddLoadReport(0, &storepb.LoadReport{Samples: []*storepb.LoadSample{{
 			Key: encodeRow(pickRow()), ReadKeys: uint64(readCount / sampleCount),
 			WrittenKeys: uint64(writeCount / sampleCount), WrittenBytes: uint64(writeCount * rowBytes / sampleCount),
-		}})
+		}}})
 	}
 }
 
@@ -139,13 +146,21 @@ func (s *simulation) run(seconds int, traffic func()) {
 		s.now = s.now.Add(time.Second)
 		require.NoError(s.t, s.balancer.runRound(s.t.Context(), s.now, time.Second))
 		for _, record := range s.ListMoves() {
+			if s.holdsMove != nil && s.holdsMove(record.Move) {
+				continue
+			}
 			step := &metapb.StepMoveCommand{MoveId: record.Move.Id}
+			if s.cancelsMoves {
+				s.Run(metapb.MethodDecideMove, step, nil)
+			}
 			for _, groupID := range state.ListMoveGroups(record.Move) {
 				require.NotEqual(s.t, s.unhealthyGroupID, groupID)
 				step.Positions = append(step.Positions, &metapb.Position{GroupId: groupID, Term: statetest.Term})
 			}
 			for _, span := range record.Move.Spans {
-				s.movedRows += s.findRow(span.End) - s.findRow(span.Start)
+				if !s.cancelsMoves {
+					s.movedRows += s.findRow(span.End) - s.findRow(span.Start)
+				}
 			}
 			s.Run(metapb.MethodDecideMove, step, nil)
 			s.Run(metapb.MethodEndMove, step, nil)
@@ -170,7 +185,7 @@ func (s *simulation) requireBalanced() {
 	require.Greater(s.t, slices.Min(counts), mean/3, "%v", counts)
 }
 
-func (s *simulation) requireCalm(seconds int, traffic func()) {
+func (s *simulation) requireNoRebalancing(seconds int, traffic func()) {
 	before := s.GetView().Timestamp
 	s.run(seconds, traffic)
 	require.Equal(s.t, before, s.GetView().Timestamp, "ranges were split, merged or moved")
@@ -184,7 +199,7 @@ func TestFreshTableSpreadsAndSettles(t *testing.T) {
 		s.requireBalanced()
 		s.run(120, nil)
 		require.Less(t, s.movedRows, s.end*6/5)
-		s.requireCalm(300, nil)
+		s.requireNoRebalancing(300, nil)
 	}
 }
 
@@ -206,7 +221,7 @@ func TestRangesAvoidFullDisks(t *testing.T) {
 		s.usedDiskShares = map[uint32]float64{2: 0.85, 3: 0.85 + 0.5*float64(s.countRows(0, s.end)[2])/float64(s.end)}
 	})
 	require.LessOrEqual(t, s.countRows(0, s.end)[2], s.end/10)
-	s.requireCalm(300, nil)
+	s.requireNoRebalancing(300, nil)
 }
 
 func TestBalancedTableIsLeftAlone(t *testing.T) {
@@ -239,6 +254,33 @@ func TestNewGroupsGetRangesAfterALeaderChange(t *testing.T) {
 	require.Less(t, s.movedRows, int64(rowCount/3))
 }
 
+func TestFillingOfNewGroupsSurvivesElections(t *testing.T) {
+	const groupCount, rangeCount, rowCount = 12, 600, 600 * 16 * rowsPerMiB
+	for _, electionSecond := range []int{0, 1} {
+		s := newSimulation(t, groupCount, listEvenSplits(rowCount, rangeCount)...)
+		s.end = rowCount
+		s.run(12, nil)
+		for i := range groupCount {
+			s.AddGroup(fmt.Sprint("added-", i))
+		}
+		s.run(electionSecond, nil)
+		for range 3 {
+			s.changeLeader()
+			s.run(1, nil)
+			require.False(t, s.balancer.IsSettled())
+		}
+		s.run(100, nil)
+		counts := s.countRows(0, s.end)
+		require.LessOrEqual(t, slices.Max(counts)-slices.Min(counts), int64(rowCount/rangeCount))
+		require.True(t, s.balancer.IsSettled())
+
+		// After the filling, an election does not revive its tolerance.
+		s.end += 40 * rowsPerMiB
+		s.changeLeader()
+		s.requireNoRebalancing(100, nil)
+	}
+}
+
 func TestEmptiedRangesMergeDownToTheRequestedCount(t *testing.T) {
 	const rowCount = 600 * rowsPerMiB
 	s := newSimulation(t, 6, listEvenSplits(rowCount, 3)...)
@@ -262,7 +304,21 @@ func TestHotRangeSplitsAndSpreads(t *testing.T) {
 	traffic := func() { s.sample(3_000_000, 0, func() int64 { row = (row + 1237) % hotRowCount; return row }) }
 	s.run(1500, traffic)
 	require.Less(t, slices.Max(s.countRows(0, hotRowCount)), int64(hotRowCount/4))
-	s.requireCalm(200, traffic)
+	s.requireNoRebalancing(200, traffic)
+}
+
+func TestHotRangeLeavesItsStores(t *testing.T) {
+	const rowCount, hotRowCount, sharingCount = 120 * rowsPerMiB, 2000, 4
+	s := newSimulation(t, 12, listEvenSplits(rowCount, 12)...)
+	for groupID := uint32(2); groupID <= sharingCount; groupID++ {
+		record := &replicationpb.GroupRecord{Id: groupID, Version: 2, Epoch: 1, StoreIds: []uint32{1}}
+		s.Run(metapb.MethodPutGroups, &metapb.PutGroupsCommand{Groups: []*replicationpb.GroupRecord{record}}, nil)
+	}
+	s.load(rowCount)
+	s.run(600, func() { s.sample(300_000, 0, s.pickBetween(0, hotRowCount)) })
+	counts := s.countRows(0, hotRowCount)
+	require.Less(t, counts[0], int64(hotRowCount/2))
+	require.Zero(t, slices.Max(counts[1:sharingCount]))
 }
 
 func TestBusyClusterIgnoresShiftingHotKeysAndSmallGrowth(t *testing.T) {
@@ -288,9 +344,24 @@ func TestUndividableLoadMovesNothing(t *testing.T) {
 	s := newSimulation(t, 12, listEvenSplits(rowCount, 12)...)
 	s.load(rowCount)
 	s.run(5, nil)
-	s.requireCalm(300, func() { s.sample(3_000_000, 0, func() int64 { return 5 }) })
+	s.requireNoRebalancing(300, func() { s.sample(3_000_000, 0, func() int64 { return 5 }) })
 	tail := int64(rowCount)
-	s.requireCalm(300, func() { s.sample(3_000_000, 0, func() int64 { tail++; return tail }) })
+	s.requireNoRebalancing(300, func() { s.sample(3_000_000, 0, func() int64 { tail++; return tail }) })
+}
+
+func TestPauseDiscardsKeysThatWereMeasuredBeforeIt(t *testing.T) {
+	s := newSimulation(t, 4)
+	s.end = 300 * rowsPerMiB
+	s.balancer.measure = func(ctx context.Context, request *storepb.MeasureRequest) ([]*storepb.SpanSize, time.Duration, error) {
+		if request.SplitBytes > 0 {
+			s.balancer.PauseUntil(s.now.Add(time.Minute))
+		}
+		return s.measure(ctx, request)
+	}
+	s.requireNoRebalancing(60, nil)
+	s.balancer.measure = s.measure
+	s.run(60, nil)
+	s.requireBalanced()
 }
 
 // BenchmarkRound measures one round over 400,000 ranges in 1,000 groups, with 20,000 samples.

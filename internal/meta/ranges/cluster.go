@@ -33,6 +33,8 @@ type Cluster struct {
 	Propose        func(ctx context.Context, method transport.Method, request, reply proto.Message) error
 	GetGroupStatus func(groupID uint32) placement.GroupStatus
 	GetDiskUsage   func(storeID uint32) diskspace.Usage
+	// CountFittingRows returns how many of the cluster's widest rows a store has the memory to copy at once, or 0 if that is unknown.
+	CountFittingRows func(storeID uint32) int
 }
 
 // listAddresses returns the addresses of a group's stores: firstStoreID, then the live ones, then the rest.

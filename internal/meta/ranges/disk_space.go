@@ -2,9 +2,12 @@ package ranges
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/feed"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/diskspace"
 )
 
 // A disk takes no more ranges below lowSpaceShare, and gives ranges away below criticalSpaceShare. The
@@ -14,10 +17,13 @@ const (
 	criticalSpaceShare = 0.1
 )
 
+// diskReportDelay bounds the age of a live store's disk usage.
+const diskReportDelay = 3 * metapb.HeartbeatInterval
+
 // setFreeSpace sorts the healthy groups by the free share of their fullest disk. If all are low on
 // space, as on one shared disk, moving data cannot help, and space is ignored.
 func (p *plan) setFreeSpace(getFreeShare func(groupID uint32) float64) {
-	p.isLowOnSpace, p.mustShed = make([]bool, len(p.budgets)), make([]bool, len(p.budgets))
+	p.isLowOnSpace, p.mustShed = make([]bool, len(p.moveBudgets)), make([]bool, len(p.moveBudgets))
 	for _, groupID := range p.groupIDs {
 		freeShare := getFreeShare(groupID)
 		p.isLowOnSpace[groupID], p.mustShed[groupID] = freeShare < lowSpaceShare, freeShare < criticalSpaceShare
@@ -28,8 +34,43 @@ func (p *plan) setFreeSpace(getFreeShare func(groupID uint32) float64) {
 	}
 }
 
+// setSpareBytes lets each disk receive what it has above twice its reserve (I24), less the moves that its last report may lack.
+// Ranges are counted uncompressed.
+func (p *plan) setSpareBytes(getDiskUsage func(storeID uint32) diskspace.Usage, indexes []*indexStatistics) {
+	p.spareBytes = make([]float64, len(p.topology.Stores))
+	for _, store := range p.topology.ListStores() {
+		p.spareBytes[store.Id] = math.Inf(1)
+		if disk := getDiskUsage(store.Id); disk.CapacityBytes > 0 {
+			p.spareBytes[store.Id] = float64(disk.AvailableBytes) - 2*float64(disk.GetReserveBytes())
+		}
+	}
+	for _, x := range indexes {
+		for i := range x.ranges {
+			if r := &x.ranges[i]; r.destinationID != 0 || p.now.Before(r.reportedAt) {
+				p.useSpareBytes(r.getFutureOwner(), x.getBytes(r))
+			}
+		}
+	}
+	for _, groupID := range p.groupIDs {
+		p.isLowOnSpace[groupID] = p.isLowOnSpace[groupID] || !p.hasSpareBytes(groupID, 0)
+	}
+}
+
+func (p *plan) hasSpareBytes(groupID uint32, sizeBytes float64) bool {
+	return !slices.ContainsFunc(p.topology.GetGroup(groupID).StoreIds, func(storeID uint32) bool { return p.spareBytes[storeID] < sizeBytes })
+}
+
+func (p *plan) useSpareBytes(groupID uint32, sizeBytes float64) {
+	for _, storeID := range p.topology.GetGroup(groupID).StoreIds {
+		p.spareBytes[storeID] -= sizeBytes
+	}
+}
+
 // chooseDestination returns the candidate with disk space that has the least of amounts, which is indexed by group ID.
 func (p *plan) chooseDestination(candidates []uint32, amounts []float64) (destination uint32, found bool) {
+	if len(candidates) == 0 {
+		return 0, false
+	}
 	destination = slices.MinFunc(candidates, func(a, b uint32) int {
 		switch {
 		case p.isLowOnSpace[a] == p.isLowOnSpace[b]:
@@ -44,28 +85,7 @@ func (p *plan) chooseDestination(candidates []uint32, amounts []float64) (destin
 
 // shedData moves ranges of x off the groups whose disks are nearly full, as far as the budgets allow.
 func (p *plan) shedData(x *indexStatistics) {
-	if !slices.Contains(p.mustShed, true) {
-		return
-	}
-	sizes, candidates := x.sumGroupBytes(len(p.budgets)), slices.Clone(p.groupIDs)
-	for i, moveCount := 0, 0; i < len(x.ranges) && moveCount < maxRoundSteps; i++ {
-		r := &x.ranges[i]
-		if !p.mustShed[r.GroupID] || p.budgets[r.GroupID] <= 0 || p.now.Before(r.movableAt) {
-			continue
-		}
-		if !r.isAccurate() {
-			p.measure(x, r, 0)
-			continue
-		}
-		candidates = p.removeExhaustedGroups(candidates)
-		destination, found := p.chooseDestination(candidates, sizes)
-		if !found {
-			return
-		}
-		sizes[destination] += x.getBytes(r)
-		p.move(x, r, destination)
-		moveCount++
-	}
+	p.evacuateRanges(x, func(groupID uint32) bool { return p.mustShed[groupID] })
 }
 
 func (c Cluster) isNearReserve(group *feed.Group) bool {

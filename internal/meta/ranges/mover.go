@@ -24,19 +24,24 @@ const (
 	minRetryDelay     = 100 * time.Millisecond
 	maxRetryDelay     = 2 * time.Second
 	maxLoggedFailures = 5
-	// scheduleDelay lets one pass over the moves serve several completions.
-	scheduleDelay = 2 * time.Millisecond
+	// scheduleDelay lets one pass over the moves serve several completions. After a long pass the delay is schedulePauseFactor times its duration.
+	scheduleDelay       = 2 * time.Millisecond
+	schedulePauseFactor = 10
+	// maxTransfersPerStore overlaps the round trips and syncs of some moves with the copies of others. The stores pace the copies.
+	maxTransfersPerStore = 4
 )
 
 // RunMover runs the recorded moves until ctx ends.
 func RunMover(ctx context.Context, cluster Cluster) {
 	scheduler := moveScheduler{
-		cluster: cluster, running: map[uint64]bool{}, isBusy: map[uint32]bool{},
+		cluster: cluster, running: map[uint64]bool{}, transferCounts: map[uint32]int{},
 		ended: make(chan struct{}, 1),
 	}
 	defer scheduler.workers.Wait()
-	for wait.Sleep(ctx, scheduleDelay) == nil {
+	for delay := scheduleDelay; wait.Sleep(ctx, delay) == nil; {
+		startTime := time.Now()
 		scheduler.startMoves(ctx)
+		delay = max(scheduleDelay, schedulePauseFactor*time.Since(startTime))
 		select {
 		case <-ctx.Done():
 		case <-cluster.Machine.MovesChanged():
@@ -52,10 +57,9 @@ type moveScheduler struct {
 
 	mutex   sync.Mutex
 	running map[uint64]bool
-	// isBusy marks the stores of the undecided running moves. A store takes part in one at a time, which
-	// leaves capacity for queries. A decided move occupies none, so that an unavailable group cannot
-	// block the moves of the others.
-	isBusy map[uint32]bool
+	// transferCounts counts the undecided running moves of each store. A decided move occupies none, so that an
+	// unavailable group cannot block the moves of the others.
+	transferCounts map[uint32]int
 }
 
 func (s *moveScheduler) startMoves(ctx context.Context) {
@@ -63,8 +67,13 @@ func (s *moveScheduler) startMoves(ctx context.Context) {
 	defer s.mutex.Unlock()
 	records := s.cluster.Machine.ListMoves()
 	topology := s.cluster.Machine.GetView().Topology
+	// Each transfer may hold several copies of a row on all its stores.
+	limits := make([]int, len(topology.Stores))
+	for _, store := range topology.ListStores() {
+		limits[store.Id] = min(max(s.cluster.CountFittingRows(store.Id), 1), maxTransfersPerStore)
+	}
 	hasBusyStore := func(groupID uint32) bool {
-		return slices.ContainsFunc(topology.GetGroup(groupID).StoreIds, func(storeID uint32) bool { return s.isBusy[storeID] })
+		return slices.ContainsFunc(topology.GetGroup(groupID).StoreIds, func(storeID uint32) bool { return s.transferCounts[storeID] >= limits[storeID] })
 	}
 	for _, record := range records {
 		move, isUndecided := record.Move, record.Phase == metapb.MovePhase_MOVE_PHASE_TRANSFERRING
@@ -74,21 +83,22 @@ func (s *moveScheduler) startMoves(ctx context.Context) {
 		var storeIDs []uint32
 		if isUndecided {
 			storeIDs = slices.Concat(topology.GetGroup(move.SourceGroupId).StoreIds, topology.GetGroup(move.DestinationGroupId).StoreIds)
+			storeIDs = slices.Compact(slices.Sorted(slices.Values(storeIDs)))
 		}
-		setBusy := func(isBusy bool) {
+		countTransfer := func(delta int) {
 			for _, storeID := range storeIDs {
-				s.isBusy[storeID] = isBusy
+				s.transferCounts[storeID] += delta
 			}
 		}
 		s.running[move.Id] = true
-		setBusy(true)
+		countTransfer(1)
 		runner := &moveRunner{cluster: s.cluster, record: record, move: &storepb.Move{
 			Id: move.Id, MinActiveId: records[0].Move.Id, Spans: move.Spans,
 			SourceGroupId: move.SourceGroupId, DestinationGroupId: move.DestinationGroupId,
 		}}
 		s.workers.Go(func() {
 			runner.decide(ctx)
-			s.update(func() { setBusy(false) })
+			s.update(func() { countTransfer(-1) })
 			runner.repeatStep(ctx, runner.finish)
 			s.update(func() { delete(s.running, move.Id) })
 		})

@@ -54,6 +54,7 @@ func newMoverFixture(t *testing.T, transfer func(context.Context, *storepb.Trans
 	f.Driver = statetest.NewDriver(t, nodes[0].Address(), nodes[1].Address())
 	f.CreateTable(1)
 	f.cluster = Cluster{Machine: f.Machine, Node: nodes[0], Propose: f.Propose, GetGroupStatus: func(uint32) placement.GroupStatus { return placement.GroupStatus{} }}
+	f.cluster.CountFittingRows = func(uint32) int { return 0 }
 	f.cluster.GetDiskUsage = func(uint32) diskspace.Usage { return diskspace.Usage{} }
 	return f
 }
@@ -217,4 +218,25 @@ func TestSourceIsUnfrozenAfterAnElectionWhileTheDestinationHangs(t *testing.T) {
 	f.beginMove(false)
 	f.startMover()
 	f.waitUntil(func() bool { return len(f.switchTimestamps) == 1 })
+}
+
+func TestMemoryOfEitherStoreLimitsConcurrentTransfers(t *testing.T) {
+	for rowCounts, expectedCount := range map[[2]int]int{{0, 0}: 1, {1, 9}: 1, {9, 2}: 2, {9, 9}: maxTransfersPerStore} {
+		ctx, cancel := context.WithCancel(t.Context())
+		f := newMoverFixture(t, func(context.Context, *storepb.TransferRequest) storepb.Code {
+			<-ctx.Done()
+			return storepb.Code_CODE_OK
+		})
+		f.cluster.CountFittingRows = func(storeID uint32) int { return rowCounts[storeID-1] }
+		for value := range uint64(2 * maxTransfersPerStore) {
+			spans := []*storepb.Span{{Start: statetest.NewKey(1, value), End: statetest.NewKey(1, value+1)}}
+			f.Run(metapb.MethodBeginMoves, &metapb.BeginMovesCommand{Moves: []*storepb.Move{{SourceGroupId: 1, DestinationGroupId: 2, Spans: spans}}}, nil)
+		}
+		scheduler := moveScheduler{cluster: f.cluster, running: map[uint64]bool{}, transferCounts: map[uint32]int{}}
+		scheduler.startMoves(ctx)
+		runningCount := len(scheduler.running)
+		cancel()
+		scheduler.workers.Wait()
+		require.Equal(t, expectedCount, runningCount, rowCounts)
+	}
 }

@@ -18,18 +18,14 @@ const (
 	fillTolerance = 0.04
 	// largeGapFactor gives the gap, in largest ranges, that starts balancing even if no group is an outlier.
 	largeGapFactor = 16
-	// minHotDuration is how long a group must stay hot before it is relieved.
-	minHotDuration = 2 * loadTimeConstant
-	// hotGroupFactor is the multiple of the mean load at which a group is hot.
-	hotGroupFactor = 2
-	// groupBudgetFactor bounds what one group scans, and what it moves, in a round, in largest ranges.
+	// groupBudgetFactor bounds what one group scans in a round, and what it has in unfinished moves, in largest ranges.
 	groupBudgetFactor = 4
 	// maxRoundSteps bounds the moves and the merges of one index in a round.
 	maxRoundSteps = 1000
-	// moveDelay keeps a range in place after it was chosen for a move, which may have failed.
-	moveDelay = 10 * time.Second
+	// A range stays in its group for moveDelay after it was chosen for a move, and for moveRetryDelay after that has failed.
+	moveDelay, moveRetryDelay = 10 * time.Second, 5 * time.Second
 	// mergeDelay keeps a boundary after a split, until the load of both sides is known.
-	mergeDelay = loadTimeConstant
+	mergeDelay = time.Minute
 )
 
 // measurement asks for the size of a range, and for split keys unless splitBytes is 0.
@@ -38,20 +34,30 @@ type measurement struct {
 	splitBytes uint64
 }
 
+// openMove takes ranges until it has the bytes of a largest one, so that one slow move cannot use up a group's budget.
+type openMove struct {
+	*storepb.Move
+	bytes float64
+}
+
 // plan holds the decisions of one round. Estimates only choose what to measure; ranges are split,
 // merged and moved by measured sizes. So a wrong estimate costs a scan, and never moves data.
 type plan struct {
 	config BalancerConfig
 	now    time.Time
 	random *rand.Rand
-	// groupIDs lists the healthy groups. The ranges of the others are left alone.
+	// groupIDs lists the healthy groups that are not draining. The ranges of unhealthy groups are left alone.
 	groupIDs []uint32
 	topology *feed.Topology
-	// budgets is indexed by group ID, and has the bytes that a group may still scan or move.
-	budgets []float64
-	// groupLoads is indexed by group ID.
-	groupLoads []float64
-	totalLoad  float64
+	// scanBudgets and moveBudgets are indexed by group ID, and have the bytes that a group may still scan, and send or receive.
+	scanBudgets, moveBudgets []float64
+	// groupLoads and isTransferring are indexed by group ID.
+	groupLoads     []float64
+	isTransferring []bool
+	totalLoad      float64
+	// stores and spareBytes, which is what a disk may still receive, are indexed by store ID.
+	stores     []plannedStore
+	spareBytes []float64
 	// isLowOnSpace and mustShed are indexed by group ID.
 	isLowOnSpace, mustShed []bool
 
@@ -59,24 +65,33 @@ type plan struct {
 	isRequested          map[*rangeStatistics]bool
 	splitKeys, mergeKeys [][]byte
 	moves                []*storepb.Move
+	// openMoves has the last move of each source and destination.
+	openMoves map[[2]uint32]*openMove
 	// hasPendingDecision is true if a split or a move waits for a measurement.
 	hasPendingDecision bool
 	// decisionCount counts the ranges to measure or move.
 	decisionCount int
 }
 
-func newPlan(config BalancerConfig, now time.Time, random *rand.Rand, groupIDs []uint32, groupIDLimit int, indexes []*indexStatistics) *plan {
+// newPlan treats the ranges that are being transferred as owned by their destinations.
+func newPlan(config BalancerConfig, now time.Time, random *rand.Rand, topology *feed.Topology, healthyIDs []uint32, indexes []*indexStatistics) *plan {
+	groupIDLimit := len(topology.Groups)
 	p := &plan{
-		config: config, now: now, random: random, groupIDs: groupIDs, isRequested: map[*rangeStatistics]bool{},
-		budgets: make([]float64, groupIDLimit), groupLoads: make([]float64, groupIDLimit),
+		config: config, now: now, random: random, topology: topology, isRequested: map[*rangeStatistics]bool{}, openMoves: map[[2]uint32]*openMove{},
+		scanBudgets: make([]float64, groupIDLimit), groupLoads: make([]float64, groupIDLimit), isTransferring: make([]bool, groupIDLimit),
 	}
-	for _, groupID := range groupIDs {
-		p.budgets[groupID] = groupBudgetFactor * float64(config.MaxRangeBytes)
+	for _, groupID := range healthyIDs {
+		p.scanBudgets[groupID] = groupBudgetFactor * float64(config.MaxRangeBytes)
 	}
+	p.groupIDs, p.moveBudgets = slices.DeleteFunc(healthyIDs, p.isDraining), slices.Clone(p.scanBudgets)
 	for _, x := range indexes {
 		for i := range x.ranges {
-			p.groupLoads[x.ranges[i].GroupID] += x.ranges[i].load
-			p.totalLoad += x.ranges[i].load
+			r := &x.ranges[i]
+			p.groupLoads[r.GroupID] += r.load
+			p.totalLoad += r.load
+			if r.destinationID != 0 {
+				p.chargeMove(x, r)
+			}
 		}
 	}
 	return p
@@ -86,7 +101,7 @@ func (p *plan) getMinSplitBytes() float64 { return float64(p.config.MaxRangeByte
 
 // isUnsettled reports whether x may still have to be spread.
 func (p *plan) isUnsettled(x *indexStatistics) bool {
-	return x.counts.KnownCount < len(x.ranges) || x.isLoading && x.totalBytes > p.getMinSplitBytes()
+	return x.hasUnknownRanges() || x.isLoading && x.totalBytes > p.getMinSplitBytes()
 }
 
 // getSplitBytes returns the size above which a range of x splits. A small index splits early, so that
@@ -99,8 +114,8 @@ func (p *plan) getSplitBytes(x *indexStatistics) float64 {
 }
 
 func (p *plan) measure(x *indexStatistics, r *rangeStatistics, splitBytes float64) {
-	if p.budgets[r.GroupID] > 0 && !p.isRequested[r] {
-		p.budgets[r.GroupID] -= x.getBytes(r)
+	if p.scanBudgets[r.GroupID] > 0 && !p.isRequested[r] && r.destinationID == 0 {
+		p.scanBudgets[r.GroupID] -= x.getBytes(r)
 		p.isRequested[r] = true
 		p.decisionCount++
 		p.hasPendingDecision = p.hasPendingDecision || splitBytes > 0
@@ -108,20 +123,37 @@ func (p *plan) measure(x *indexStatistics, r *rangeStatistics, splitBytes float6
 	}
 }
 
-func (p *plan) move(x *indexStatistics, r *rangeStatistics, destinationID uint32) {
-	p.budgets[r.GroupID] -= x.getBytes(r)
-	p.budgets[destinationID] -= x.getBytes(r)
+func (p *plan) canMove(r *rangeStatistics) bool {
+	return r.destinationID == 0 && !p.now.Before(r.movableAt)
+}
+
+// chargeMove accounts for the move of r to r.destinationID.
+func (p *plan) chargeMove(x *indexStatistics, r *rangeStatistics) {
+	p.moveBudgets[r.GroupID] -= x.getBytes(r)
+	p.moveBudgets[r.destinationID] -= x.getBytes(r)
 	p.groupLoads[r.GroupID] -= r.load
-	p.groupLoads[destinationID] += r.load
-	p.decisionCount++
-	r.movableAt = p.now.Add(moveDelay)
-	i := slices.IndexFunc(p.moves, func(move *storepb.Move) bool {
-		return move.SourceGroupId == r.GroupID && move.DestinationGroupId == destinationID
-	})
-	if i < 0 {
-		i, p.moves = len(p.moves), append(p.moves, &storepb.Move{SourceGroupId: r.GroupID, DestinationGroupId: destinationID})
+	p.groupLoads[r.destinationID] += r.load
+	p.isTransferring[r.GroupID], p.isTransferring[r.destinationID] = true, true
+}
+
+// tryMove fails if r does not fit the destination, which then counts as low on space for the rest of the round.
+func (p *plan) tryMove(x *indexStatistics, r *rangeStatistics, destinationID uint32) bool {
+	if !p.hasSpareBytes(destinationID, x.getBytes(r)) {
+		p.isLowOnSpace[destinationID] = true
+		return false
 	}
-	p.moves[i].Spans = append(p.moves[i].Spans, r.getSpan())
+	p.useSpareBytes(destinationID, x.getBytes(r))
+	r.destinationID, r.movableAt = destinationID, p.now.Add(moveDelay)
+	p.chargeMove(x, r)
+	p.decisionCount++
+	groupIDs := [2]uint32{r.GroupID, destinationID}
+	move := p.openMoves[groupIDs]
+	if move == nil || move.bytes >= float64(p.config.MaxRangeBytes) {
+		move = &openMove{Move: &storepb.Move{SourceGroupId: r.GroupID, DestinationGroupId: destinationID}}
+		p.openMoves[groupIDs], p.moves = move, append(p.moves, move.Move)
+	}
+	move.Spans, move.bytes = append(move.Spans, r.getSpan()), move.bytes+x.getBytes(r)
+	return true
 }
 
 // splitLargeRanges asks for the split keys of the ranges that look too large.
@@ -154,7 +186,8 @@ func (p *plan) scrub(x *indexStatistics, byteBudget float64) float64 {
 // neighbor's group.
 func (p *plan) mergeSmallRanges(x *indexStatistics, floor int) {
 	canMerge := func(r *rangeStatistics) bool {
-		return r.isAccurate() && p.now.After(r.mergeableAt) && r.load < p.config.HotLoad/100 && p.budgets[r.GroupID] > 0
+		return r.isAccurate() && p.now.After(r.mergeableAt) && r.load < p.config.HotLoad/100 &&
+			r.destinationID == 0 && p.moveBudgets[r.GroupID] > 0 && !p.isDraining(r.GroupID)
 	}
 	limit := p.getSplitBytes(x) / 4
 	remaining := min(len(x.ranges)-floor-int(x.totalBytes/limit), maxRoundSteps)
@@ -169,8 +202,8 @@ func (p *plan) mergeSmallRanges(x *indexStatistics, floor int) {
 		}
 		if left.GroupID == right.GroupID {
 			p.mergeKeys = append(p.mergeKeys, right.Start)
-		} else if x.getBytes(small) < p.getMinSplitBytes()/4 && p.now.After(small.movableAt) && !p.isLowOnSpace[large.GroupID] {
-			p.move(x, small, large.GroupID)
+		} else if x.getBytes(small) < p.getMinSplitBytes()/4 && p.canMove(small) && !p.isLowOnSpace[large.GroupID] {
+			p.tryMove(x, small, large.GroupID)
 		} else {
 			continue
 		}

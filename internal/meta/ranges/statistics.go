@@ -2,7 +2,7 @@ package ranges
 
 import (
 	"bytes"
-	"math"
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -14,10 +14,10 @@ import (
 const (
 	// writeLoadWeight is the cost of writing a key on all replicas, in reads of a key.
 	writeLoadWeight = 10
-	// loadTimeConstant smooths the load, so that keys that are hot for seconds move nothing.
-	loadTimeConstant = time.Minute
-	// hotKeyCount is the number of sampled keys from which a hot range's split key is chosen.
-	hotKeyCount = 64
+	// loadTimeConstant smooths the load, of which each store reports only a few samples a second.
+	loadTimeConstant = 10 * time.Second
+	// hotKeyCount is the number of sampled keys from which a hot range's split keys are chosen.
+	hotKeyCount = 256
 )
 
 // rangeStatistics is what the leader knows of one range. Nothing of it is durable.
@@ -35,8 +35,12 @@ type rangeStatistics struct {
 	load, recentLoad float64
 	// hotKeys collects samples, oldest first, while it is not nil.
 	hotKeys [][]byte
+	// destinationID is the group to which the range is being transferred, or 0.
+	destinationID uint32
 	// movableAt and mergeableAt are the earliest times for those steps.
 	movableAt, mergeableAt time.Time
+	// reportedAt is when the disk reports of its group include the range, after a move.
+	reportedAt time.Time
 }
 
 // indexStatistics holds the ranges of one index, in key order.
@@ -56,8 +60,10 @@ type indexStatistics struct {
 	isBalancing bool
 	// isFillingNewGroups is true from the addition of groups until they have their share.
 	isFillingNewGroups bool
-	isNamed            bool
-	counts             RangeCounts
+	// retryAt is when the ranges of the last move that failed can move again.
+	retryAt           time.Time
+	isMoving, isNamed bool
+	counts            RangeCounts
 }
 
 // getBytes returns the estimated size of a range. Overwrites and deletions make it too high.
@@ -68,10 +74,15 @@ func (x *indexStatistics) getBytes(r *rangeStatistics) float64 {
 	return r.baseBytes + r.writtenBytes
 }
 
+func (x *indexStatistics) hasUnknownRanges() bool { return x.counts.KnownCount < len(x.ranges) }
+
 // isAccurate reports whether the estimate is close enough to a measurement to act on.
 func (r *rangeStatistics) isAccurate() bool {
 	return r.isMeasured && r.writtenBytes <= r.baseBytes/4 && r.writtenKeys <= r.keyCount/4
 }
+
+// getFutureOwner returns the group that owns r once its move has succeeded.
+func (r *rangeStatistics) getFutureOwner() uint32 { return cmp.Or(r.destinationID, r.GroupID) }
 
 func (r *rangeStatistics) getSpan() *storepb.Span { return &storepb.Span{Start: r.Start, End: r.End} }
 
@@ -128,8 +139,13 @@ func (x *indexStatistics) realign(source *rangemap.Index, mergeableAt time.Time)
 	x.source, x.ranges = source, aligned
 }
 
+// findRange returns the position in x.ranges of the range that contains key.
+func (x *indexStatistics) findRange(key []byte) int {
+	return sort.Search(len(x.ranges)-1, func(i int) bool { return bytes.Compare(x.ranges[i].End, key) > 0 })
+}
+
 func (x *indexStatistics) addSample(sample *storepb.LoadSample) {
-	r := &x.ranges[sort.Search(len(x.ranges)-1, func(i int) bool { return bytes.Compare(x.ranges[i].End, sample.Key) > 0 })]
+	r := &x.ranges[x.findRange(sample.Key)]
 	r.recentLoad += float64(sample.ReadKeys + writeLoadWeight*sample.WrittenKeys)
 	r.writtenBytes += float64(sample.WrittenBytes)
 	r.writtenKeys += float64(sample.WrittenKeys)
@@ -144,7 +160,7 @@ func (x *indexStatistics) addSample(sample *storepb.LoadSample) {
 
 // endRound folds the samples of a round of length elapsed into the totals.
 func (x *indexStatistics) endRound(elapsed time.Duration) {
-	weight := 1 - math.Exp(-elapsed.Seconds()/loadTimeConstant.Seconds())
+	weight := getLoadWeight(elapsed)
 	var knownBytes float64
 	x.counts = RangeCounts{}
 	for i := range x.ranges {

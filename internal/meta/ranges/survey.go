@@ -28,8 +28,8 @@ type survey struct {
 
 func (s *survey) recordDuration(now time.Time, duration time.Duration, rangeCount, groupsPerStore int) {
 	s.resumeAt = now.Add(surveyPauseFactor * time.Duration(groupsPerStore) * duration)
-	affordableCount := int(maxSurveyDuration * time.Duration(rangeCount) / max(duration, 1))
-	s.batchSize = max(min(affordableCount, surveyGrowthFactor*rangeCount, maxSurveyBatch), 1)
+	maxCountInDuration := int(maxSurveyDuration * time.Duration(rangeCount) / max(duration, 1))
+	s.batchSize = max(min(maxCountInDuration, surveyGrowthFactor*rangeCount, maxSurveyBatch), 1)
 }
 
 func (b *Balancer) surveyGroups(ctx context.Context, now time.Time, topology *feed.Topology, indexes []*indexStatistics) {
@@ -44,7 +44,7 @@ func (b *Balancer) surveyGroups(ctx context.Context, now time.Time, topology *fe
 	var measurements []measurement
 	for _, x := range indexes {
 		for i := range x.ranges {
-			if r := &x.ranges[i]; (!r.isKnown || !r.isMeasured && !x.isLoading) && quotas[r.GroupID] > 0 {
+			if r := &x.ranges[i]; (!r.isKnown || !r.isMeasured && !x.isLoading) && quotas[r.GroupID] > 0 && r.destinationID == 0 {
 				quotas[r.GroupID]--
 				measurements = append(measurements, measurement{target: r})
 			}

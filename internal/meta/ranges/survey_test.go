@@ -20,11 +20,11 @@ func TestImportedRangesAreMeasuredQuicklyAndLeftAlone(t *testing.T) {
 	s := newImportedSimulation(t)
 	s.rangeScanDuration = 50 * time.Microsecond
 	for range 2 {
-		s.requireCalm(1, nil)
+		s.requireNoRebalancing(1, nil)
 		require.False(t, s.balancer.IsSettled())
-		s.requireCalm(3, nil)
+		s.requireNoRebalancing(3, nil)
 		require.True(t, s.balancer.IsSettled())
-		s.requireCalm(200, func() { s.sample(100_000, 0, s.pickBetween(0, s.end)) })
+		s.requireNoRebalancing(200, func() { s.sample(100_000, 0, s.pickBetween(0, s.end)) })
 		s.changeLeader()
 	}
 }
@@ -64,14 +64,14 @@ func TestNewGroupsGetTheirShareOfUnevenReads(t *testing.T) {
 	for _, count := range s.countRows(0, hotRowCount) {
 		require.InEpsilon(t, hotRowCount/9, count, 0.25)
 	}
-	s.requireCalm(100, traffic)
+	s.requireNoRebalancing(100, traffic)
 }
 
 func TestSmallImportedIndexIsLeftAlone(t *testing.T) {
 	const rowCount = 30 * rowsPerMiB
 	s := newSimulation(t, 24, listEvenSplits(rowCount, 10)...)
 	s.end = rowCount
-	s.requireCalm(100, nil)
+	s.requireNoRebalancing(100, nil)
 }
 
 func TestNoRangeMovesWhileAllDisksAreNearTheirReserve(t *testing.T) {

@@ -10,13 +10,21 @@ func (s *state) addAdvisoryOwner(request *metapb.AdvisoryOwner) (*metapb.Advisor
 }
 
 func (s *state) changeAdvisoryLocks(request *metapb.AdvisoryChange) (*metapb.AdvisoryReply, error) {
-	return &metapb.AdvisoryReply{Result: s.advisoryLocks.ChangeLocks(request)}, nil
+	if len(request.ObjectLocks) > 0 && s.advisoryLocks.IsNew(request.Version) {
+		s.changeObjectLocks(request.ObjectLocks)
+	}
+	result := s.advisoryLocks.ChangeLocks(request)
+	if len(request.ObjectLocks) > 0 && result != metapb.AdvisoryResult_ADVISORY_RESULT_OWNER_REMOVED {
+		return s.describeObjectLockChange(request.ObjectLocks[0]), nil
+	}
+	return &metapb.AdvisoryReply{Result: result}, nil
 }
 
 func (s *state) removeAdvisoryOwners(request *metapb.AdvisoryOwnerIds) (*metapb.Empty, error) {
 	for _, id := range request.Ids {
 		s.advisoryLocks.RemoveOwner(id)
 	}
+	s.releaseObjectLocks(request.Ids)
 	return &metapb.Empty{}, nil
 }
 

@@ -51,10 +51,11 @@ func (s *state) checkCatalogChange(request *metapb.CatalogChange, snapshot uint6
 			return nil, &refusal{metapb.Outcome_OUTCOME_INVALID, fmt.Sprintf("table %d at version %d cannot replace table %d at version %d",
 				table.Table.Id, table.Table.Version, table.TableId, table.ExpectedVersion)}
 		default:
+			table.Table.IsUnverified = current.GetIsUnverified()
 			change.tables = append(change.tables, table.Table)
 		}
 	}
-	change.tables = append(change.tables, s.listFencedTables(request)...)
+	change.tables = append(change.tables, s.listTablesWithChangedBarriers(request)...)
 	next := catalog.Change(0, change.tables, change.droppedTableIDs)
 	if name := findDuplicateName(next); name != "" {
 		return nil, &refusal{metapb.Outcome_OUTCOME_NAME_TAKEN, name}
@@ -84,11 +85,17 @@ func (s *state) diffIndexes(change *catalogChange, before, after []uint32, split
 		if indexID == math.MaxUint32 || s.view.Ranges.GetIndex(indexID) != nil {
 			return fmt.Errorf("index ID %d is not available", indexID)
 		}
+		if s.findStandbySlot() != nil {
+			return fmt.Errorf("the job that restored index %d has ended", indexID)
+		}
 		created[indexID] = true
 		change.rangeStarts = append(change.rangeStarts, rangemap.GetIndexStart(indexID))
 	}
 	if len(created) > 0 && len(s.groupProgress) == 0 {
 		return fmt.Errorf("the cluster has no group yet: %d stores have registered", len(s.view.Topology.ListStores()))
+	}
+	if len(created) > 0 && len(s.listGroupsForNewRanges()) == 0 {
+		return errNoOpenGroup
 	}
 	for _, key := range splitKeys {
 		if len(key) < encoding.IndexIDLength || !created[encoding.GetIndexID(key)] {
@@ -175,10 +182,10 @@ func (s *state) applyCounterChanges(change *catalogChange) {
 	}
 }
 
-// deleteRetiredCounters removes the counters that the catalog of no snapshot has.
+// deleteRetiredCounters removes the counters that the catalog of no snapshot or slot has.
 func (s *state) deleteRetiredCounters() {
 	for name, timestamp := range s.counterRetirements {
-		if timestamp <= s.view.GCWatermark {
+		if timestamp <= s.getOldestNeededTimestamp() {
 			delete(s.counters, name)
 			delete(s.counterRetirements, name)
 		}
@@ -195,8 +202,8 @@ func (s *state) applyCatalogChange(change *catalogChange) {
 		s.droppedIndexes[indexID] = s.view.Timestamp
 	}
 	for _, tableID := range change.droppedTableIDs {
-		// The last use of a sequence does not depend on its fence entry, and ends with collectGarbage.
-		if !metapb.IsFenceEntryID(tableID) {
+		// The last use of a sequence does not depend on its lock entry, and ends with collectGarbage.
+		if !metapb.IsSequenceLockEntryID(tableID) {
 			delete(s.lastWrites, tableID)
 		}
 	}

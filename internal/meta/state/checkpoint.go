@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/filesync"
 	"ordex.invalid/ordex.git/internal/meta/advisory"
+	"ordex.invalid/ordex.git/internal/meta/objectlock"
 	"ordex.invalid/ordex.git/internal/replication"
 )
 
@@ -47,12 +49,7 @@ func Open(fileSystem vfs.FS, directory string) (*Machine, error) {
 }
 
 func (m *Machine) readCheckpoint() error {
-	file, err := m.fileSystem.Open(m.checkpointPath)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	data, err := io.ReadAll(file)
+	data, err := filesync.ReadFile(m.fileSystem, m.checkpointPath)
 	if err == nil {
 		m.state, err = decodeCheckpoint(data)
 	}
@@ -77,18 +74,26 @@ func (m *Machine) capture() *snapshot {
 		ClusterVersion:     s.clusterVersion,
 		Timestamp:          s.view.Timestamp,
 		GcWatermark:        s.view.GCWatermark,
+		RecordWatermark:    s.transactions.watermark,
 		Counters:           maps.Clone(s.counters),
 		CounterRetirements: maps.Clone(s.counterRetirements),
 		DroppedIndexes:     maps.Clone(s.droppedIndexes),
 		RangeFloors:        maps.Clone(s.rangeFloors),
+		SerializableWrites: s.serializableWrites.encode(),
 		LastWrites:         maps.Clone(s.lastWrites),
 		Moves:              s.moves.list(),
 		LastMoveId:         s.moves.lastID,
 		CompletedMoveCount: s.moves.completedCount,
 		Jobs:               s.jobs.encode(),
 		AdvisoryLocks:      s.advisoryLocks.Encode(),
+		ObjectLocks:        s.objectLocks.Encode(),
 		PlacedRangeCount:   s.placedRangeCount,
+		LastFilledGroupId:  s.lastFilledGroupID,
+		Recovery:           s.cloneRecovery(),
 	}}
+	if s.keepsHistory() {
+		result.checkpoint.ChangeLog, result.checkpoint.History = proto.CloneOf(s.changeLog), s.history.encode()
+	}
 	for _, group := range s.view.Topology.ListAllGroups() {
 		progress := s.groupProgress[group.Id]
 		result.required = append(result.required, group.GetRequiredPosition())
@@ -143,13 +148,19 @@ func decodeCheckpoint(data []byte) (*state, error) {
 	s.view.Timestamp, s.view.GCWatermark = checkpoint.Timestamp, checkpoint.GcWatermark
 	s.clusterVersion = checkpoint.ClusterVersion
 	s.log = feed.NewLog(checkpoint.Timestamp)
+	s.lastFilledGroupID = checkpoint.LastFilledGroupId
 	maps.Copy(s.rangeFloors, checkpoint.RangeFloors)
+	s.serializableWrites = newSerializableWrites(checkpoint.SerializableWrites)
 	maps.Copy(s.lastWrites, checkpoint.LastWrites)
 	maps.Copy(s.counters, checkpoint.Counters)
 	maps.Copy(s.counterRetirements, checkpoint.CounterRetirements)
 	maps.Copy(s.droppedIndexes, checkpoint.DroppedIndexes)
 	s.advisoryLocks = advisory.NewTable(checkpoint.AdvisoryLocks)
+	s.objectLocks = objectlock.NewTable(checkpoint.ObjectLocks)
 	s.jobs = decodeJobTable(checkpoint.Jobs)
+	s.changeLog, s.history = cmp.Or(checkpoint.ChangeLog, s.changeLog), decodeHistory(checkpoint.History)
+	s.recovery = cmp.Or(checkpoint.Recovery, s.recovery)
+	s.transactions.watermark = checkpoint.RecordWatermark
 	s.transactions.addEncoded(checkpoint.Transactions)
 	for _, progress := range checkpoint.GroupProgress {
 		s.groupProgress[progress.GroupId] = &groupProgress{progress.LastCommit, progress.Resolved, progress.ResolvedAt, progress.Forgettable}
@@ -223,18 +234,5 @@ func (m *Machine) replaceState(replacement *state, checkpoint []byte) error {
 
 // writeCheckpoint replaces the file at path atomically and durably.
 func (m *Machine) writeCheckpoint(path string, data []byte) error {
-	temporaryPath := m.checkpointPath + ".tmp"
-	file, err := m.fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	err = errors.Join(err, file.Sync(), file.Close())
-	if err != nil {
-		return err
-	}
-	if err := m.fileSystem.Rename(temporaryPath, path); err != nil {
-		return err
-	}
-	return filesync.SyncDirectory(m.fileSystem, m.fileSystem.PathDir(m.checkpointPath))
+	return filesync.ReplaceFile(m.fileSystem, path, m.checkpointPath+".tmp", data)
 }

@@ -63,6 +63,9 @@ func runRandomCommand(d *statetest.Driver, random *rand.Rand) {
 			Version:  &metapb.AdvisoryVersion{OwnerId: uint64(groupID), Sequence: index + value},
 			Acquired: &metapb.AdvisoryLock{Value: int64(value), Mode: storepb.LockMode_LOCK_MODE_UPDATE},
 		}, nil)
+		for offset, lockState := range []metapb.ObjectLockState{metapb.LockQueued, metapb.LockGranted} {
+			changeTableLock(d, uint64(groupID), index+value+1+uint64(offset), lockState)
+		}
 		d.Run(metapb.MethodRemoveAdvisoryOwners, &metapb.AdvisoryOwnerIds{Ids: []uint64{value}}, nil)
 	default:
 		d.Commit(&metapb.Commit{Positions: listPositions(index, groupID), Tables: []*metapb.TableVersion{{TableId: 1, Version: 1}}})

@@ -25,16 +25,21 @@ func (p *groupProgress) needsResolution() bool {
 // collectGarbage returns where the next command should continue.
 func (s *state) collectGarbage(request *metapb.CollectGarbageCommand) (*metapb.RecordCursor, error) {
 	s.view.GCWatermark = max(s.view.GCWatermark, min(request.GcWatermark, s.view.Timestamp))
+	s.transactions.watermark = max(s.transactions.watermark, min(request.RecordWatermark, s.view.Timestamp))
 	for _, progress := range s.groupProgress {
-		if progress.resolvedAt <= s.view.GCWatermark {
+		if progress.resolvedAt <= max(s.view.GCWatermark, s.transactions.watermark) {
 			progress.forgettable = progress.resolved
 		}
 	}
 	next := s.forgetTransactions(request.Start, cmp.Or(int(request.MaxRecordCount), math.MaxInt))
 	s.deleteDroppedIndexes()
+	s.expirePublications()
+	s.trimHistory()
 	s.deleteRetiredCounters()
+	s.serializableWrites.removeThrough(s.view.GCWatermark)
+	s.objectLocks.PruneHistory(s.view.GCWatermark)
 	maps.DeleteFunc(s.lastWrites, func(id uint32, timestamp uint64) bool {
-		return metapb.IsFenceEntryID(id) && timestamp <= s.view.GCWatermark
+		return metapb.IsSequenceLockEntryID(id) && timestamp <= s.view.GCWatermark
 	})
 
 	update := &metapb.Update{}
@@ -49,16 +54,16 @@ func (s *state) collectGarbage(request *metapb.CollectGarbageCommand) (*metapb.R
 	}
 	// The watermark can only pass the last record of an idle cluster if a later timestamp exists.
 	last, hasRecords := s.transactions.records.Max()
-	if len(update.Required) > 0 || hasRecords && last.timestamp == s.view.Timestamp {
+	if request.SamplesClock || len(update.Required) > 0 || hasRecords && last.timestamp == s.view.Timestamp {
 		s.publish(update)
 	}
 	return next, nil
 }
 
-// forgetTransactions drops the records below the watermark that no group needs (I5), among maxCount from start on.
+// forgetTransactions drops the records below their watermark that no group needs (I5), among maxCount from start on.
 func (s *state) forgetTransactions(start *metapb.RecordCursor, maxCount int) *metapb.RecordCursor {
 	first := transactionRecord{decision: decision{timestamp: start.GetTimestamp()}, id: start.GetTransactionId()}
-	end := transactionRecord{decision: decision{timestamp: s.view.GCWatermark}}
+	end := transactionRecord{decision: decision{timestamp: max(s.view.GCWatermark, s.transactions.watermark)}}
 	next := &metapb.RecordCursor{}
 	var forgotten []transactionRecord
 	s.transactions.records.AscendRange(first, end, func(record transactionRecord) bool {
@@ -67,7 +72,8 @@ func (s *state) forgetTransactions(start *metapb.RecordCursor, maxCount int) *me
 			return false
 		}
 		maxCount--
-		if !slices.ContainsFunc(record.groupIDs, func(id uint32) bool { return s.groupProgress[id].forgettable < record.timestamp }) {
+		isExpired := record.isShortLived || record.timestamp < s.view.GCWatermark
+		if isExpired && !slices.ContainsFunc(record.groupIDs, func(id uint32) bool { return s.groupProgress[id].forgettable < record.timestamp }) {
 			forgotten = append(forgotten, record)
 		}
 		return true

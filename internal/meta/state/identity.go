@@ -10,6 +10,12 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 )
 
+// The suffixes of the checkpoints that a new epoch has replaced.
+const (
+	abandonedSuffix = ".abandoned-"
+	previousSuffix  = ".previous"
+)
+
 // PredictClusterID implements replication.MetaStateMachine.
 func (m *Machine) PredictClusterID(commands [][]byte) uint64 {
 	if clusterID := m.GetClusterID(); clusterID != 0 {
@@ -29,7 +35,7 @@ func (m *Machine) PredictClusterID(commands [][]byte) uint64 {
 // has discarded entries of this state, so it may be their last copy (I23).
 func (m *Machine) saveAbandonedState() error {
 	applied := m.GetAppliedPosition()
-	path := fmt.Sprintf("%s.abandoned-%d-%d", m.checkpointPath, applied.Epoch(), applied.Index)
+	path := fmt.Sprintf("%s%d-%d", m.checkpointPath+abandonedSuffix, applied.Epoch(), applied.Index)
 	slog.Warn("saving a state of meta that the other members have abandoned", "path", path)
 	return m.saveState(path)
 }
@@ -41,7 +47,7 @@ func (m *Machine) saveReplacedState(replacement *state) error {
 		return m.saveAbandonedState()
 	case applied.Index > 0 && applied.Epoch() != replacement.applied.Epoch():
 		// No log is left that could tell. This is also how a member returns after a long absence, so one file is reused.
-		return m.saveState(m.checkpointPath + ".previous")
+		return m.saveState(m.checkpointPath + previousSuffix)
 	}
 	return nil
 }

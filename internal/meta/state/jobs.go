@@ -32,7 +32,7 @@ func (s *state) beginJob(request *metapb.BeginJobRequest) (*metapb.JobReply, err
 		return s.newJobReply(job), nil
 	}
 	for _, indexID := range request.Job.IndexIds {
-		if indexID == math.MaxUint32 || s.view.Ranges.GetIndex(indexID) != nil || s.jobs.ownsIndex(indexID) {
+		if indexID == math.MaxUint32 || s.view.Ranges.GetIndex(indexID) != nil || s.jobs.ownsIndex(indexID) || s.moves.isDeleting(indexID) {
 			return nil, fmt.Errorf("index ID %d is not available", indexID)
 		}
 	}
@@ -68,6 +68,9 @@ func (s *state) updateJob(request *metapb.UpdateJobRequest) (*metapb.JobReply, e
 			reply.CommitResult = &metapb.CommitResult{Outcome: decided.outcome, Detail: detail}
 			return reply, nil
 		}
+		if request.State == metapb.JobState_JOB_STATE_SUCCEEDED {
+			s.recordPublication(job.IndexIds, job.Kind == metapb.JobKind_JOB_KIND_INDEX)
+		}
 	}
 	if len(request.Positions) > 0 {
 		s.publish(&metapb.Update{Required: request.Positions})
@@ -99,6 +102,8 @@ func (s *state) createJobRanges(job *jobRecord, request *metapb.UpdateJobRequest
 		return nil
 	case len(s.groupProgress) == 0:
 		return errors.New("the cluster has no group yet")
+	case len(s.listGroupsForNewRanges()) == 0:
+		return errNoOpenGroup
 	}
 	starts := request.SplitKeys
 	for _, key := range starts {
@@ -122,10 +127,15 @@ func (s *state) endJob(job *jobRecord, failure *metapb.JobFailure) {
 	s.publish(&metapb.Update{})
 	job.EndTimestamp, job.Failure = s.view.Timestamp, failure
 	clear(job.items)
+	dropTimestamp := s.view.Timestamp
+	if s.findStandbySlot() != nil {
+		// A standby's job ends before the next commit, so no snapshot has an index of it that the catalog lacks. The retry needs their IDs.
+		dropTimestamp = 0
+	}
 	catalogIndexIDs := collectIndexIDs(s.view.Catalog)
 	for _, indexID := range job.IndexIds {
 		if _, isInCatalog := slices.BinarySearch(catalogIndexIDs, indexID); !isInCatalog && s.view.Ranges.GetIndex(indexID) != nil {
-			s.droppedIndexes[indexID] = s.view.Timestamp
+			s.droppedIndexes[indexID] = dropTimestamp
 		}
 	}
 }

@@ -57,10 +57,11 @@ func (s *state) checkDroppedGroups(records []*replicationpb.GroupRecord) error {
 	return nil
 }
 
-// listGroupsForNewRanges returns the available groups, or all if none is.
+// listGroupsForNewRanges returns the groups that accept ranges, or all if none does.
 func (s *state) listGroupsForNewRanges() []*feed.Group {
-	if groups := slices.DeleteFunc(s.view.Topology.ListGroups(), (*feed.Group).GetIsUnavailable); len(groups) > 0 {
-		return groups
+	groups := slices.DeleteFunc(s.view.Topology.ListGroups(), func(group *feed.Group) bool { return !s.canOwnRanges(group.Id) })
+	if accepting := slices.DeleteFunc(slices.Clone(groups), func(group *feed.Group) bool { return !group.AcceptsRanges() }); len(accepting) > 0 {
+		return accepting
 	}
-	return s.view.Topology.ListGroups()
+	return groups
 }

@@ -8,21 +8,29 @@
 package state
 
 import (
+	"encoding/binary"
 	"fmt"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"ordex.invalid/ordex.git/internal/api/commitclock"
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/invariant"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/meta/advisory"
+	"ordex.invalid/ordex.git/internal/meta/objectlock"
 	"ordex.invalid/ordex.git/internal/replication"
 )
 
 // commandFormatVersion is the first byte of a log entry. The method and the request follow.
 const commandFormatVersion = 1
+
+// timedFormatVersion replaces it, from cluster version 4 on, in an entry that ends with wallTimeBytes of the leader's wall time.
+const timedFormatVersion, wallTimeBytes = 2, 8
 
 // Machine implements replication.StateMachine. Its methods are safe for concurrent use.
 type Machine struct {
@@ -49,17 +57,24 @@ type state struct {
 	transactions  transactionTable
 	groupProgress map[uint32]*groupProgress
 	advisoryLocks *advisory.Table
+	objectLocks   *objectlock.Table
 
 	// lastWrites maps a table ID to the timestamp of the last commit that used the table.
-	lastWrites map[uint32]uint64
-	// droppedIndexes maps an index ID to the timestamp of its drop, until its deletion begins.
+	lastWrites         map[uint32]uint64
+	serializableWrites *serializableWrites
+	// droppedIndexes maps an index ID to the timestamp from which no snapshot has it, until its deletion begins.
 	droppedIndexes map[uint32]uint64
 	// rangeFloors maps an index ID to the range count that a user asked for.
 	rangeFloors map[uint32]uint64
+	// lastFilledGroupID is that of the last metapb.RecordFilledGroupsCommand, or 0.
+	lastFilledGroupID uint32
 	// placedRangeCount is the round-robin cursor for the ranges of new indexes.
 	placedRangeCount uint64
 	moves            moveTable
 	jobs             jobTable
+	changeLog        *metapb.ChangeLog
+	history          history
+	recovery         *metapb.Recovery
 }
 
 func newState() *state {
@@ -70,11 +85,15 @@ func newState() *state {
 		counterRetirements: map[string]uint64{},
 		transactions:       newTransactionTable(),
 		advisoryLocks:      advisory.NewTable(nil),
+		objectLocks:        objectlock.NewTable(nil),
 		groupProgress:      map[uint32]*groupProgress{},
+		serializableWrites: newSerializableWrites(nil),
 		lastWrites:         map[uint32]uint64{},
 		droppedIndexes:     map[uint32]uint64{},
 		rangeFloors:        map[uint32]uint64{},
 		moves:              newMoveTable(),
+		changeLog:          newChangeLog(),
+		recovery:           &metapb.Recovery{},
 	}
 }
 
@@ -83,9 +102,10 @@ func WrapCommand(method transport.Method, request []byte) []byte {
 	return append(append(make([]byte, 0, 2+len(request)), commandFormatVersion, byte(method)), request...)
 }
 
-// EncodeCommand returns the log entry for a request.
-func EncodeCommand(method transport.Method, request proto.Message) ([]byte, error) {
-	return proto.MarshalOptions{}.MarshalAppend(WrapCommand(method, nil), request)
+// WrapTimedCommand is WrapCommand for an entry whose commits happen at wallTime, in microseconds since 1970.
+func WrapTimedCommand(method transport.Method, request []byte, wallTime int64) []byte {
+	command := append(append(make([]byte, 0, 2+len(request)+wallTimeBytes), timedFormatVersion, byte(method)), request...)
+	return binary.LittleEndian.AppendUint64(command, uint64(wallTime))
 }
 
 // command decodes and applies one request. An error is a refusal.
@@ -120,12 +140,25 @@ var commands = map[transport.Method]command{
 	metapb.MethodBeginJob:        newCommand((*state).beginJob),
 	metapb.MethodUpdateJob:       newCommand((*state).updateJob),
 	metapb.MethodRaiseToVersion2: newCommand((*state).raiseVersion),
+	metapb.MethodRaiseToVersion3: newCommand((*state).raiseVersion),
 	metapb.MethodRaiseVersion:    newCommand((*state).raiseVersion),
 	metapb.MethodCollectGarbage:  newCommand((*state).collectGarbage),
 
 	metapb.MethodAddAdvisoryOwner:     newCommand((*state).addAdvisoryOwner),
 	metapb.MethodChangeAdvisoryLocks:  newCommand((*state).changeAdvisoryLocks),
 	metapb.MethodRemoveAdvisoryOwners: newCommand((*state).removeAdvisoryOwners),
+	metapb.MethodPromoteObjectLocks:   newCommand((*state).promoteObjectLocks),
+
+	metapb.MethodEditSlot:          newCommand((*state).editSlot),
+	metapb.MethodConfirmCapture:    newCommand((*state).confirmCapture),
+	metapb.MethodTruncateChangeLog: newCommand((*state).truncateChangeLog),
+
+	metapb.MethodEraseJobFailures:   newCommand((*state).eraseJobFailures),
+	metapb.MethodRecordFilledGroups: newCommand((*state).recordFilledGroups),
+
+	metapb.MethodMarkMetaBehind:  newCommand((*state).markMetaBehind),
+	metapb.MethodBeginRecovery:   newCommand((*state).beginRecovery),
+	metapb.MethodAdvanceRecovery: newCommand((*state).advanceRecovery),
 }
 
 // Apply implements replication.StateMachine. Results are encoded by metapb.EncodeReply.
@@ -136,22 +169,44 @@ func (m *Machine) Apply(entries []replication.Entry) error {
 	for i := range entries {
 		entry := &entries[i]
 		if len(entry.Data) > 0 {
-			if len(entry.Data) < 2 || entry.Data[0] != commandFormatVersion || commands[transport.Method(entry.Data[1])] == nil {
-				return fmt.Errorf("meta log entry %s has unsupported header %x; it was written by a newer version",
-					entry.Position, entry.Data[:min(2, len(entry.Data))])
-			}
-			reply, err := commands[transport.Method(entry.Data[1])](m.state, entry.Data[2:])
-			if entry.HasProposer {
-				entry.Result = metapb.EncodeReply(reply, err)
+			if err := m.state.applyEntry(entry); err != nil {
+				return err
 			}
 		}
 		m.state.applied = entry.Position
+		if invariant.IsShared() {
+			m.state.assertApplied(entry)
+		}
 	}
 	if m.state.moves.lastID != lastMoveID {
 		select {
 		case m.movesChanged <- struct{}{}:
 		default:
 		}
+	}
+	return nil
+}
+
+func (s *state) applyEntry(entry *replication.Entry) error {
+	data, sample := entry.Data, commitclock.Sample{Timestamp: s.view.Timestamp}
+	isTimed := data[0] == timedFormatVersion && len(data) > wallTimeBytes
+	if isTimed {
+		data = data[:len(data)-wallTimeBytes]
+		sample.Time = int64(binary.LittleEndian.Uint64(entry.Data[len(data):]))
+	}
+	if len(data) < 2 || data[0] != commandFormatVersion && !isTimed || commands[transport.Method(data[1])] == nil {
+		return fmt.Errorf("meta log entry %s has unsupported header %x; it was written by a newer version", entry.Position, data[:min(2, len(data))])
+	}
+	if !s.acceptsCommand(transport.Method(data[1])) {
+		entry.Result = metapb.EncodeReply(nil, metapb.ErrRetry)
+		return nil
+	}
+	reply, err := commands[transport.Method(data[1])](s, data[2:])
+	if entry.HasProposer {
+		entry.Result = metapb.EncodeReply(reply, err)
+	}
+	if isTimed && s.view.Timestamp > sample.Timestamp {
+		s.history.clock.Add(sample)
 	}
 	return nil
 }
@@ -210,6 +265,12 @@ func (s *state) publish(update *metapb.Update) {
 
 // applyUpdate applies update at the current timestamp.
 func (s *state) applyUpdate(update *metapb.Update) {
+	if invariant.IsShared() {
+		s.shareRequired(update.Required)
+	}
+	if update.CatalogVersion != 0 && s.keepsHistory() {
+		s.recordCatalogUpdate(update)
+	}
 	err := s.view.Apply(update)
 	if err == nil {
 		err = s.log.AddUpdate(s.view.Timestamp, update)
@@ -234,6 +295,9 @@ func (s *state) bootstrap(request *metapb.BootstrapCommand) (*metapb.Empty, erro
 }
 
 func (s *state) reserveCounter(request *metapb.CounterRequest) (*metapb.CounterReply, error) {
+	if s.recovery.HasOutdatedSequences && request.Count > 0 && strings.HasPrefix(request.Name, metapb.SequenceCounterPrefix) {
+		return nil, errOutdatedSequences
+	}
 	first := max(s.counters[request.Name], request.Minimum, 1)
 	if first+request.Count < first {
 		return nil, fmt.Errorf("counter %q overflows: next value %d, count %d", request.Name, first, request.Count)

@@ -12,6 +12,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
 // MaxActiveMoves is the number of unfinished moves at which no further one begins.
@@ -64,6 +65,14 @@ func (t *moveTable) overlaps(span *storepb.Span) (found bool) {
 	return found
 }
 
+// isDeleting reports whether a group has yet to delete a dropped index. Only a standby uses its ID again, after a failed job.
+func (t *moveTable) isDeleting(indexID uint32) bool {
+	isInIndex := func(span *storepb.Span) bool { return encoding.GetIndexID(span.Start) == indexID }
+	return slices.ContainsFunc(t.list(), func(record *metapb.MoveRecord) bool {
+		return record.Move.DestinationGroupId == 0 && slices.ContainsFunc(record.Move.Spans, isInIndex)
+	})
+}
+
 func (t *moveTable) list() []*metapb.MoveRecord {
 	return slices.SortedFunc(maps.Values(t.records), func(a, b *metapb.MoveRecord) int { return cmp.Compare(a.Move.Id, b.Move.Id) })
 }
@@ -71,7 +80,7 @@ func (t *moveTable) list() []*metapb.MoveRecord {
 func (s *state) beginMoves(request *metapb.BeginMovesCommand) (*metapb.BeginMovesReply, error) {
 	reply := &metapb.BeginMovesReply{MoveIds: make([]uint64, len(request.Moves))}
 	for i, move := range request.Moves {
-		if len(s.moves.records) >= MaxActiveMoves || move.SourceGroupId == move.DestinationGroupId ||
+		if len(s.moves.records) >= MaxActiveMoves || move.SourceGroupId == move.DestinationGroupId || !s.canOwnRanges(move.DestinationGroupId) ||
 			s.view.Topology.GetGroup(move.DestinationGroupId) == nil {
 			continue
 		}

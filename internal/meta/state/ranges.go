@@ -12,6 +12,10 @@ import (
 
 // editRanges splits and merges. No key changes its owner, so no group is involved.
 func (s *state) editRanges(request *metapb.EditRangesCommand) (*metapb.Empty, error) {
+	// The search for lost moves relies on the bounds of the ranges.
+	if len(s.recovery.SearchedGroupIds) > 0 {
+		return nil, metapb.ErrRetry
+	}
 	var merges, splits []rangemap.Edit
 	for _, key := range sortKeys(slices.DeleteFunc(request.MergeKeys, s.jobs.ownsKey)) {
 		current, found := s.view.Ranges.Find(key)
@@ -43,6 +47,18 @@ func (m *Machine) GetRangeFloor(indexID uint32) int {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	return int(m.state.rangeFloors[indexID])
+}
+
+func (s *state) recordFilledGroups(request *metapb.RecordFilledGroupsCommand) (*metapb.Empty, error) {
+	s.lastFilledGroupID = max(s.lastFilledGroupID, request.LastGroupId)
+	return &metapb.Empty{}, nil
+}
+
+// GetLastFilledGroupID returns the ID up to which groups have received their share of the ranges, or 0 if none is recorded.
+func (m *Machine) GetLastFilledGroupID() uint32 {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.state.lastFilledGroupID
 }
 
 // isOwner reports whether span is a valid span within one live index that no job is building, all of which groupID owns.

@@ -17,6 +17,13 @@ func (s *state) registerStore(request *metapb.RegisterStoreRequest) (*metapb.Reg
 		return nil, errors.New("a store needs a disk ID and an address to register")
 	}
 	registered := &metapb.Store{Id: uint32(max(1, len(s.view.Topology.Stores))), DiskId: request.DiskId}
+	if s.recovery.IsMetaBehind {
+		// A lost entry may have given the next ID away.
+		if holder := s.view.Topology.GetStore(request.StoreId); request.StoreId == 0 || holder != nil && holder.DiskId != request.DiskId {
+			return nil, metapb.ErrRetry
+		}
+		registered.Id = request.StoreId
+	}
 	update := &metapb.Update{}
 	for _, store := range s.view.Topology.ListStores() {
 		if store.DiskId == request.DiskId {
@@ -95,11 +102,14 @@ func (s *state) putGroups(request *metapb.PutGroupsCommand) (*metapb.Empty, erro
 	}
 	for _, record := range request.Groups {
 		if record.IsDropped {
+			s.forgetSurvivor(record.Id)
+			s.releaseChangeLog(record.Id)
 			s.groupProgress[record.Id] = &groupProgress{resolved: math.MaxUint64, forgettable: math.MaxUint64}
 		} else if s.groupProgress[record.Id] == nil {
 			s.groupProgress[record.Id] = &groupProgress{}
 		}
 	}
 	s.publish(&metapb.Update{Groups: request.Groups})
+	s.updateCapture()
 	return &metapb.Empty{}, nil
 }

@@ -1,10 +1,10 @@
 package state
 
 import (
-	"cmp"
 	"fmt"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/invariant"
 )
 
 // refusal is the reason why a transaction cannot commit.
@@ -19,7 +19,7 @@ func (s *state) commitAll(request *metapb.CommitRequest) (*metapb.CommitReply, e
 	for i, commit := range request.Commits {
 		decided, detail := s.decideCommit(commit)
 		results[i].Outcome, results[i].Detail = decided.outcome, detail
-		if decided.outcome == metapb.Outcome_OUTCOME_COMMITTED {
+		if decided.outcome == metapb.Outcome_OUTCOME_COMMITTED || decided.outcome == metapb.Outcome_OUTCOME_READ_CONFLICT {
 			results[i].Timestamp = decided.timestamp
 		}
 		reply.Results[i] = &results[i]
@@ -33,38 +33,43 @@ func (s *state) decideCommit(commit *metapb.Commit) (decided decision, detail st
 	if id == 0 {
 		return decision{outcome: metapb.Outcome_OUTCOME_INVALID}, "the commit has no transaction ID"
 	}
-	if decided, found := s.transactions.decisions[id]; found {
+	decided, found := s.transactions.decisions[id]
+	isShortLived := commit.SentAt != 0
+	switch {
+	case !found && commit.Transaction.Snapshot < s.view.GCWatermark:
+		return decision{outcome: metapb.Outcome_OUTCOME_TOO_OLD}, ""
+	case isShortLived && commit.SentAt < s.transactions.watermark && decided.outcome != metapb.Outcome_OUTCOME_COMMITTED:
+		// An abort record proves nothing here, since it may have followed a forgotten commit.
+		return decision{outcome: metapb.Outcome_OUTCOME_TOO_LATE}, ""
+	case found:
 		return decided, ""
 	}
-	if commit.Transaction.Snapshot < s.view.GCWatermark {
-		return decision{outcome: metapb.Outcome_OUTCOME_TOO_OLD}, ""
-	}
-	refused := s.checkCommit(commit)
+	preconditions := commit.ListPreconditions()
+	refused := s.checkCommit(commit, preconditions)
 	var change *catalogChange
 	if refused == nil && commit.CatalogChange != nil {
 		change, refused = s.checkCatalogChange(commit.CatalogChange, commit.Transaction.Snapshot)
 	}
 	if refused != nil {
-		decided = decision{timestamp: s.view.Timestamp, outcome: refused.outcome}
-		s.transactions.add(transactionRecord{decision: decided, id: id})
+		decided = decision{timestamp: s.view.Timestamp, outcome: refused.outcome, isShortLived: isShortLived}
+		s.recordDecision(commit.Transaction, decided, nil)
 		return decided, refused.detail
 	}
 
 	s.view.Timestamp++
-	decided = decision{timestamp: s.view.Timestamp, outcome: metapb.Outcome_OUTCOME_COMMITTED}
+	decided = decision{timestamp: s.view.Timestamp, outcome: metapb.Outcome_OUTCOME_COMMITTED, isShortLived: isShortLived}
+	if invariant.IsShared() {
+		s.shareCommit(commit)
+	}
 	groupIDs := make([]uint32, len(commit.Positions))
 	for i, position := range commit.Positions {
 		groupIDs[i] = position.GroupId
 		s.view.Topology.RaiseRequired(position.GroupId, position.Term, position.Index)
 		s.groupProgress[position.GroupId].lastCommit = decided.timestamp
 	}
-	for _, used := range commit.Tables {
-		s.lastWrites[used.TableId] = decided.timestamp
-	}
-	for _, used := range commit.UsedSequences {
-		s.lastWrites[used.TableId] = decided.timestamp
-	}
-	s.transactions.add(transactionRecord{decision: decided, id: id, groupIDs: groupIDs})
+	s.recordWrites(preconditions)
+	s.recordSerializableWrites(commit.Serializable)
+	s.recordDecision(commit.Transaction, decided, groupIDs)
 	s.log.AddCommit(decided.timestamp, commit)
 	if change != nil {
 		s.applyCatalogChange(change)
@@ -72,24 +77,29 @@ func (s *state) decideCommit(commit *metapb.Commit) (decided decision, detail st
 	return decided, ""
 }
 
-func (s *state) checkCommit(commit *metapb.Commit) *refusal {
+func (s *state) recordDecision(transaction *metapb.TransactionRef, decided decision, groupIDs []uint32) {
+	record := transactionRecord{decided, transaction.Id, groupIDs}
+	if invariant.IsShared() {
+		s.assertSingleOutcome(record, transaction.Snapshot)
+	}
+	s.transactions.add(record)
+}
+
+func (s *state) checkCommit(commit *metapb.Commit, preconditions []*metapb.Precondition) *refusal {
 	if commit.Transaction.Snapshot > s.view.Timestamp {
 		return &refusal{metapb.Outcome_OUTCOME_INVALID,
 			fmt.Sprintf("snapshot %d is above the latest timestamp %d", commit.Transaction.Snapshot, s.view.Timestamp)}
 	}
-	if commit.AdvisoryVersion != nil && !s.advisoryLocks.IsCurrent(commit.AdvisoryVersion) {
-		return &refusal{outcome: metapb.Outcome_OUTCOME_ADVISORY_LOCKS_LOST}
+	if refused := s.checkStandby(preconditions); refused != nil {
+		return refused
 	}
-	for _, used := range commit.Tables {
-		table := s.view.Catalog.GetTable(used.TableId)
-		if table == nil || used.Version > table.Version || used.Version < cmp.Or(table.OldestWritableVersion, table.Version) || isFencedOut(table, commit.Transaction) {
-			return &refusal{metapb.Outcome_OUTCOME_TABLE_CHANGED, table.GetName()}
+	for _, precondition := range preconditions {
+		if refused := s.checkPrecondition(precondition, commit); refused != nil {
+			return refused
 		}
 	}
-	for _, used := range commit.UsedSequences {
-		if s.view.Catalog.GetTable(used.TableId).IsUseOutdated(used.Version) {
-			return &refusal{outcome: metapb.Outcome_OUTCOME_SEQUENCE_RESET}
-		}
+	if refused := s.checkReads(commit.Serializable); refused != nil {
+		return refused
 	}
 	for _, position := range commit.Positions {
 		if !s.isCurrentEpoch(position) {
@@ -104,16 +114,13 @@ func (s *state) checkCommit(commit *metapb.Commit) *refusal {
 // been lost when its group was re-formed (I11).
 func (s *state) isCurrentEpoch(position *metapb.Position) bool {
 	group := s.view.Topology.GetGroup(position.GetGroupId())
-	return group != nil && position.GetEpoch() >= group.Epoch
+	return group != nil && position.GetEpoch() >= group.Epoch && !s.isClosed(group.Id)
 }
 
 func (s *state) abortAll(request *metapb.AbortRequest) (*metapb.StatusReply, error) {
 	for _, transaction := range request.Transactions {
 		if s.getStatus(transaction).Decision == metapb.Decision_DECISION_PENDING {
-			s.transactions.add(transactionRecord{
-				decision: decision{timestamp: s.view.Timestamp, outcome: metapb.Outcome_OUTCOME_ABORTED},
-				id:       transaction.Id,
-			})
+			s.recordDecision(transaction, decision{s.view.Timestamp, metapb.Outcome_OUTCOME_ABORTED, request.IsByOwner}, nil)
 		}
 	}
 	return s.getStatuses(request.Transactions), nil
@@ -134,7 +141,7 @@ func (s *state) getStatus(transaction *metapb.TransactionRef) *metapb.Transactio
 }
 
 func (s *state) getStatuses(transactions []*metapb.TransactionRef) *metapb.StatusReply {
-	reply := &metapb.StatusReply{Timestamp: s.view.Timestamp, GcWatermark: s.view.GCWatermark}
+	reply := &metapb.StatusReply{Timestamp: s.view.Timestamp, GcWatermark: s.view.GCWatermark, RecordWatermark: s.transactions.watermark}
 	for _, transaction := range transactions {
 		reply.Statuses = append(reply.Statuses, s.getStatus(transaction))
 	}

@@ -216,7 +216,7 @@ func TestCommitRequiresThatARetiredCounterIsUnchanged(t *testing.T) {
 
 func TestResetOfSequenceIsOrderedWithItsUsers(t *testing.T) {
 	d := newDriver(t)
-	const entryID = 7 | metapb.FenceEntryFlag
+	const entryID = 7 | metapb.SequenceLockEntryFlag
 	use := func(entryVersion uint64) metapb.Outcome {
 		return d.Commit(&metapb.Commit{UsedSequences: []*metapb.TableVersion{{TableId: entryID, Version: entryVersion}}}).Outcome
 	}

@@ -12,7 +12,12 @@ func (m *Machine) GetClusterVersion() version.Cluster {
 	return version.Cluster(m.state.clusterVersion)
 }
 
+// raiseVersion is the only command that changes the version, so a migration of meta's state belongs here.
+// The previous version may be any earlier one, and is 0 for a new cluster.
 func (s *state) raiseVersion(request *metapb.ClusterVersion) (*metapb.ClusterVersion, error) {
+	if !s.keepsHistory() {
+		s.history.oldestTimestamp = s.view.Timestamp
+	}
 	s.clusterVersion = max(s.clusterVersion, request.Version)
 	return &metapb.ClusterVersion{Version: s.clusterVersion}, nil
 }

@@ -11,9 +11,13 @@ import (
 
 const nestedDirectory = "/new/data/log"
 
-func appendEntry(store *Store) error {
+func bufferEntry(store *Store) {
 	log := store.OpenLog(1)
 	log.Append([]*raftpb.Entry{NewEntry(1, log.getLastIndex()+1, raftpb.EntryNormal, []byte("the data of one entry"))})
+}
+
+func appendEntry(store *Store) error {
+	bufferEntry(store)
 	return store.Sync()
 }
 

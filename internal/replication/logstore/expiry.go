@@ -2,7 +2,7 @@ package logstore
 
 // ExpireSegments syncs, starts a new segment, and marks all others for deletion.
 func (s *Store) ExpireSegments() error {
-	if err := s.writeFrame(); err != nil {
+	if err := s.syncFrame(); err != nil {
 		return err
 	}
 	active := s.getActiveSegment()

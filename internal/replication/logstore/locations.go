@@ -6,7 +6,7 @@ type location struct{ segment, offset, size uint32 }
 const locationsPerPage = 1024
 
 // locationList is a double-ended queue in pages. A single slice would be copied whenever it grows,
-// which stops the Raft loops of all replicas at the same index (journal/soak.md).
+// which stops the Raft loops of all replicas at the same index (journal/measurements/soak.md).
 type locationList struct {
 	// All pages but the last are full.
 	pages [][]location

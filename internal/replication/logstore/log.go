@@ -31,7 +31,7 @@ type Log struct {
 	locations locationList
 	// changeIndexes lists the entries that are configuration changes.
 	changeIndexes []uint64
-	// cache holds the last entries, including all that are not yet synced.
+	// cache holds the last entries, including all that are not yet written.
 	cache []*raftpb.Entry
 	// markedIndexes had marked entries when they were replayed.
 	markedIndexes []uint64
@@ -130,7 +130,7 @@ func (l *Log) Reset(term, index uint64) {
 	l.writeAfter(term, index, nil)
 }
 
-// Evict drops the entries up to index from memory. The Store must have no unsynced changes.
+// Evict drops the entries up to index from memory. The Store must have no buffered changes.
 func (l *Log) Evict(index uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A segment file is a header followed by frames, one per Sync:
+// A segment file is a header followed by frames, one per sync:
 //
 //	header: magic[8] version:u32 number:u32 previousLength:u32 checksum:u32
 //	frame:  length:u32 checksum:u32 records[length]
@@ -24,6 +24,8 @@ const (
 	segmentHeaderBytes = 24
 	frameHeaderBytes   = 8
 	segmentNameFormat  = "%010d.log"
+	// A frame of up to maxSmallFrameBytes writes zeroFillBytes of zeros ahead, if it reaches the end of the previous ones.
+	maxSmallFrameBytes, zeroFillBytes = 32 << 10, 256 << 10
 )
 
 // ErrCorrupt is wrapped by errors that report damaged log data.
@@ -42,6 +44,8 @@ type segment struct {
 	lastFrameOffset uint32
 	// fileSize is at least length. The rest of the file is zeros.
 	fileSize uint32
+	// The blocks below filledLength have been written.
+	filledLength uint32
 }
 
 func encodeSegmentHeader(number, previousLength uint32) []byte {
@@ -141,7 +145,7 @@ func (s *segment) growFile(size uint32) error {
 	return err
 }
 
-// writeFrame completes the header at the start of frame, and appends it durably.
+// writeFrame completes the header at the start of frame, and appends it.
 func (s *segment) writeFrame(frame []byte, growthBytes uint32) error {
 	records := frame[frameHeaderBytes:]
 	binary.LittleEndian.PutUint32(frame, uint32(len(records)))
@@ -154,9 +158,20 @@ func (s *segment) writeFrame(frame []byte, growthBytes uint32) error {
 	if _, err := s.file.WriteAt(frame, int64(s.length)); err != nil {
 		return fmt.Errorf("write log segment %s: %w", s.path, err)
 	}
-	if err := s.file.SyncData(); err != nil {
-		return fmt.Errorf("sync log segment %s: %w", s.path, err)
-	}
 	s.length += uint32(len(frame))
+	if s.length > s.filledLength && len(frame) <= maxSmallFrameBytes {
+		return s.fillWithZeros()
+	}
+	return nil
+}
+
+var zeros [zeroFillBytes]byte
+
+// fillWithZeros spares the next syncs a write of the file's metadata, which records the first write of each allocated block.
+func (s *segment) fillWithZeros() error {
+	s.filledLength = min(s.length+zeroFillBytes, s.fileSize)
+	if _, err := s.file.WriteAt(zeros[:s.filledLength-s.length], int64(s.length)); err != nil {
+		return fmt.Errorf("write log segment %s: %w", s.path, err)
+	}
 	return nil
 }

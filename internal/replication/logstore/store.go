@@ -30,7 +30,7 @@ const (
 	lockFileName      = "LOCK"
 	temporaryFileName = "next.tmp"
 	// maxRetainedFrameBytes bounds the write buffer that is kept between syncs.
-	maxRetainedFrameBytes = 4 << 20
+	maxRetainedFrameBytes = 2 << 20
 	growthStepsPerSegment = 16
 )
 
@@ -43,6 +43,10 @@ type Store struct {
 	logs         map[uint32]*Log
 	// frame is the header space and the records of the next frame.
 	frame []byte
+	// writtenBytes and syncedBytes count records since Open. poll is not nil while the last frame is being synced.
+	writtenBytes, syncedBytes uint64
+	poll                      pollFunc
+	syncError                 error
 	// The segments up to lastExpiredNumber are deleted however few remain.
 	lastExpiredNumber uint32
 
@@ -162,25 +166,14 @@ func (s *Store) openSegment(number uint32) (*segment, error) {
 // addSegment starts a segment. It repeats the group records, so that older segments can be deleted.
 func (s *Store) addSegment(number, previousLength uint32) error {
 	temporaryPath := s.fileSystem.PathJoin(s.directory, temporaryFileName)
-	file, err := s.fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
+	if err := filesync.ReplaceFile(s.fileSystem, s.getSegmentPath(number), temporaryPath, encodeSegmentHeader(number, previousLength)); err != nil {
 		return fmt.Errorf("create log segment: %w", err)
-	}
-	_, err = file.Write(encodeSegmentHeader(number, previousLength))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return fmt.Errorf("write log segment %s: %w", temporaryPath, err)
-	}
-	if err := s.fileSystem.Rename(temporaryPath, s.getSegmentPath(number)); err != nil {
-		return err
-	}
-	if err := filesync.SyncDirectory(s.fileSystem, s.directory); err != nil {
-		return err
 	}
 	if _, err := s.openSegment(number); err != nil {
 		return err
 	}
 	s.bufferGroupRecords()
-	return s.writeFrame()
+	return s.syncFrame()
 }
 
 func (s *Store) bufferGroupRecords() {
@@ -244,34 +237,6 @@ func (s *Store) RemoveLog(groupID uint32) {
 	delete(s.logs, groupID)
 }
 
-// GetUnsyncedBytes returns the size of the changes that the next Sync writes.
-func (s *Store) GetUnsyncedBytes() int { return len(s.frame) - frameHeaderBytes }
-
-// Sync makes all changes durable, atomically. After an error the Store must be closed.
-func (s *Store) Sync() error {
-	if err := s.writeFrame(); err != nil {
-		return err
-	}
-	if active := s.getActiveSegment(); active.length >= s.segmentBytes {
-		return s.addSegment(active.number+1, active.length)
-	}
-	return nil
-}
-
-func (s *Store) writeFrame() error {
-	if s.GetUnsyncedBytes() == 0 {
-		return nil
-	}
-	if err := s.getActiveSegment().writeFrame(s.frame, s.segmentBytes/growthStepsPerSegment); err != nil {
-		return err
-	}
-	s.frame = s.frame[:frameHeaderBytes]
-	if cap(s.frame) > maxRetainedFrameBytes {
-		s.frame = make([]byte, frameHeaderBytes)
-	}
-	return nil
-}
-
 // GetSegmentCount returns the number of segment files.
 func (s *Store) GetSegmentCount() int { return len(s.segments) }
 
@@ -295,8 +260,9 @@ func (s *Store) DeleteOldestSegment(durableIndexes map[uint32]uint64) error {
 	return errors.Join(oldest.file.Close(), s.fileSystem.Remove(oldest.path), filesync.SyncDirectory(s.fileSystem, s.directory))
 }
 
-// Close releases the files. It does not sync.
+// Close releases the files. It starts no sync.
 func (s *Store) Close() error {
+	_, _ = s.PollSync(true) // Nothing has relied on this sync.
 	var err error
 	for _, open := range s.segments {
 		err = errors.Join(err, open.file.Close())

@@ -13,7 +13,6 @@ import (
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
 	"ordex.invalid/ordex.git/internal/api/job"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
-	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/data/sortedrun"
 )
 
@@ -152,7 +151,7 @@ func (b *partitionBuild) recordDuplicate(entry *sortedrun.Entry) error {
 		b.reply.DuplicateKey = append(b.reply.DuplicateKey[:0], entry.Key...)
 	case entry.Line != 0:
 		b.reply.DuplicateKey = bytes.Clone(entry.Key)
-		if len(entry.Value) <= maxReportedValueBytes && b.Node.GetClusterVersion() >= version.Integrity {
+		if len(entry.Value) <= maxReportedValueBytes {
 			b.reply.DuplicateValue = bytes.Clone(entry.Value)
 		}
 		return errDuplicateKey

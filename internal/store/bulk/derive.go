@@ -115,24 +115,32 @@ func (s *Service) sampleEntries(ctx context.Context, request *bulkpb.SampleReque
 	}
 	var sample sampling.Sample[sampledEntry]
 	reply := &bulkpb.SampleReply{Sample: &bulkpb.Sample{}}
-	isPartial := derived.rows.layouts[0].Computation != nil && derived.rows.layouts[0].Computation.Predicate != nil
-	addEntry := func(key, value []byte) error {
-		if isPartial {
-			if hasEntry, err := derived.derive(key, value); !hasEntry {
-				return err
-			}
-		}
-		reply.EntryCount++
-		level, isKept := sample.Draw()
-		if !isKept || request.Derivation == nil {
-			return nil
-		}
-		_, err := derived.derive(key, value)
+	keepEntry := func(level int) {
 		sample.Add(sampledEntry{job.CloneSampleKey(derived.Key), job.GetSortBytes(derived.Key, derived.Value)}, level)
 		if sample.Len() > int(request.MaxKeyCount) {
 			sample.Halve()
 		}
+	}
+	// If each row has one entry, only the sampled ones are derived.
+	addEntry := func(key, value []byte) (err error) {
+		reply.EntryCount++
+		if level, isKept := sample.Draw(); isKept && request.Derivation != nil {
+			_, err = derived.derive(key, value)
+			keepEntry(level)
+		}
 		return err
+	}
+	if layout := derived.rows.layouts[0]; layout.IsInverted() || layout.Computation != nil && layout.Computation.Predicate != nil {
+		addEntry = func(key, value []byte) error {
+			hasEntry, err := derived.derive(key, value)
+			for ; hasEntry; hasEntry = derived.Advance() {
+				reply.EntryCount++
+				if level, isKept := sample.Draw(); isKept {
+					keepEntry(level)
+				}
+			}
+			return err
+		}
 	}
 	if err := s.waitForSnapshot(ctx, request.Source); err != nil {
 		return nil, err
@@ -162,10 +170,11 @@ func (s *Service) deriveEntries(ctx context.Context, request *bulkpb.DeriveReque
 		sender := job.NewSender(ctx, s.Node, plan, buffer)
 		defer sender.Close()
 		err := s.scanSource(ctx, request.Source, func(key, value []byte) error {
-			if hasEntry, err := derived.derive(key, value); !hasEntry {
-				return err
+			hasEntry, err := derived.derive(key, value)
+			for ; hasEntry && err == nil; hasEntry = derived.Advance() {
+				err = sender.Add(derived.Key, derived.Value, 0)
 			}
-			return sender.Add(derived.Key, derived.Value, 0)
+			return err
 		})
 		if err == nil {
 			part, err = sender.Finish()

@@ -41,7 +41,7 @@ func (s *Service) digestEntries(ctx context.Context, request *bulkpb.DigestReque
 			if err != nil {
 				return fmt.Errorf("row %s: %w", encoding.FormatKey(key), err)
 			}
-			if hasEntry {
+			for ; hasEntry; hasEntry = derived.Advance() {
 				reply.Derived[index].AddEntry(derived.Key, derived.Value)
 			}
 		}

@@ -109,10 +109,17 @@ func (w *extentWriter) commitFile(output *files.Writer, checksum segment.Checksu
 func (w *extentWriter) add(key, value []byte) error {
 	w.uncheckedBytes -= len(key) + len(value)
 	if w.uncheckedBytes < 0 || bytes.Compare(key, w.spans[0].End) >= 0 {
-		if err := w.selectFile(key); err != nil {
-			return err
-		}
+		return w.addChecked(key, value)
 	}
+	return w.writer.Add(key, value)
+}
+
+func (w *extentWriter) addChecked(key, value []byte) error {
+	if err := cmp.Or(w.store.CheckRowSize(len(value)), w.selectFile(key)); err != nil {
+		return err
+	}
+	reservation := w.store.WideRows.Reserve(len(value))
+	defer reservation.Release()
 	return w.writer.Add(key, value)
 }
 

@@ -18,7 +18,7 @@ func TestExtentsCoverSpansAndHoldTheirEntries(t *testing.T) {
 	directory, err := files.Open(nil, t.TempDir())
 	require.NoError(t, err)
 	defer directory.Close()
-	store := &Service{Store: Store{Files: directory, Pause: func() {}, CheckSpace: func(int64) error { return nil }}}
+	store := &Service{Store: Store{Files: directory, Pause: func() {}, CheckSpace: func(int64) error { return nil }, CheckRowSize: func(int) error { return nil }}}
 	writer := store.newExtentWriter(t.Context())
 	defer writer.close()
 	// The fourth span exceeds one file. Span i covers the keys from 1000i up to 1000i+500.

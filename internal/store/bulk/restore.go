@@ -121,6 +121,9 @@ func (r *restore) writeSegments(ctx context.Context, extents []*bulkpb.BackupExt
 
 // copyExtent adds extent with all pages of its base file, which is loaded.
 func (r *restore) copyExtent(ctx context.Context, extent *bulkpb.BackupExtent) error {
+	if err := r.CheckRowSize(r.base.index.EstimateWidestValue()); err != nil {
+		return err
+	}
 	if encoding.GetIndexID(extent.Start) == r.indexID {
 		return r.output.addFile(&storepb.Extent{Start: extent.Start, End: extent.End, Checksum: extent.BaseChecksum}, r.base.content)
 	}

@@ -32,6 +32,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/store/files"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
+	"ordex.invalid/ordex.git/internal/store/widerows"
 )
 
 const (
@@ -56,6 +57,9 @@ type Store struct {
 	IsServing func() bool
 	// CheckSpace fails with syscall.ENOSPC unless byteCount more bytes leave the disk's reserve intact.
 	CheckSpace func(byteCount int64) error
+	// CheckRowSize fails if a row of valueBytes is too wide for some store.
+	CheckRowSize func(valueBytes int) error
+	WideRows     *widerows.Budget
 }
 
 // Service serves the methods of package bulkpb.
@@ -85,7 +89,7 @@ type jobRuns struct {
 type partition struct {
 	runs runFile
 	// buildMutex makes a repeated request wait for the first.
-	buildMutex sync.Mutex
+	buildMutex wait.Mutex
 }
 
 // NewService returns a service whose handlers are registered.

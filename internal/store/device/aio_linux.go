@@ -37,7 +37,12 @@ type submission struct {
 	pointers [maxDepth]*controlBlock
 	count    int
 	mayWait  bool
+	// descriptors has that of each read, or noDescriptor. opened lists those that last only for the call.
+	descriptors [maxDepth]int
+	opened      []int
 }
+
+const noDescriptor = -1
 
 var submissionPool = sync.Pool{New: func() any { return new(submission) }}
 
@@ -100,6 +105,34 @@ func (q *aioQueue) close() error {
 func (q *aioQueue) submitReads(reads []*Read, mayWait bool) (refused []*Read) {
 	s := submissionPool.Get().(*submission)
 	defer submissionPool.Put(s)
+	for refused = reads[:0]; len(reads) > 0; {
+		count := s.findDescriptors(reads)
+		refused = append(refused, q.submitPart(s, reads[:count], mayWait)...)
+		reads = reads[count:]
+		// The kernel keeps the file of a submitted read.
+		for _, descriptor := range s.opened {
+			_ = unix.Close(descriptor) // It was only read.
+		}
+	}
+	return refused
+}
+
+// findDescriptors sets descriptors for a prefix of reads, in which it opens up to maxReopenedCount files, and returns its length.
+func (s *submission) findDescriptors(reads []*Read) (count int) {
+	for s.opened = s.opened[:0]; count < len(reads) && len(s.opened) < maxReopenedCount; count++ {
+		file := reads[count].File
+		s.descriptors[count] = int(file.descriptor)
+		if reopened, isReopened := file.reader.(reopenedFile); isReopened {
+			s.descriptors[count] = noDescriptor
+			if descriptor, err := reopened.openWithoutWaiting(); err == nil {
+				s.descriptors[count], s.opened = descriptor, append(s.opened, descriptor)
+			}
+		}
+	}
+	return count
+}
+
+func (q *aioQueue) submitPart(s *submission, reads []*Read, mayWait bool) (refused []*Read) {
 	s.count, s.mayWait = 0, false
 	refused = q.fillSubmission(s, reads, mayWait)
 	if s.count > 0 && !mayWait {
@@ -134,9 +167,9 @@ func (q *aioQueue) fillSubmission(s *submission, reads []*Read, mayWait bool) (r
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	refused = reads[:0]
-	for _, read := range reads {
+	for index, read := range reads {
 		mode := read.File.mode.Load()
-		if mode == modeBlocking || !isAligned(read.Buffer, read.Offset) {
+		if mode == modeBlocking || s.descriptors[index] == noDescriptor || !isAligned(read.Buffer, read.Offset) {
 			refused = append(refused, read)
 			continue
 		}
@@ -144,7 +177,7 @@ func (q *aioQueue) fillSubmission(s *submission, reads []*Read, mayWait bool) (r
 		q.freeSlots = q.freeSlots[:len(q.freeSlots)-1]
 		q.slots[slot] = read
 		s.blocks[s.count] = controlBlock{
-			slot: slot, descriptor: read.File.descriptor, eventDescriptor: q.eventDescriptor,
+			slot: slot, descriptor: uint32(s.descriptors[index]), eventDescriptor: q.eventDescriptor,
 			address: uint64(getAddress(read.Buffer)), length: uint64(len(read.Buffer)), offset: uint64(read.Offset),
 		}
 		s.pointers[s.count] = &s.blocks[s.count]

@@ -9,14 +9,12 @@ import (
 const (
 	// Alignment divides the offset, the length and the buffer address of every direct read.
 	Alignment     = 4096
-	maxPooledSize = 4 << 20
+	maxPooledSize = 2 << 20
 )
 
 // Buffer is a pooled byte slice whose address is a multiple of Alignment.
 type Buffer struct {
 	Data []byte
-	// pool is nil if Data is on the heap.
-	pool *unitPool
 }
 
 // bufferPools has a pool for each power of two.
@@ -24,12 +22,6 @@ var bufferPools [bits.UintSize]sync.Pool
 
 // AcquireBuffer returns size bytes with arbitrary contents.
 func AcquireBuffer(size int) *Buffer {
-	if size == Alignment {
-		buffer := getUnitPool().takeBuffer()
-		if buffer != nil {
-			return buffer
-		}
-	}
 	capacity := size
 	if size <= maxPooledSize {
 		class := bits.Len(uint(max(size, Alignment) - 1))
@@ -50,11 +42,7 @@ func AcquireBuffer(size int) *Buffer {
 
 // Release returns b to its pool. Its bytes must not be used afterwards.
 func (b *Buffer) Release() {
-	switch {
-	case b == nil:
-	case b.pool != nil:
-		b.pool.putBuffer(b)
-	case cap(b.Data) <= maxPooledSize:
+	if b != nil && cap(b.Data) <= maxPooledSize {
 		bufferPools[bits.Len(uint(cap(b.Data)-1))].Put(b)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
+	"strings"
 	"syscall"
 	"unsafe"
 
@@ -39,6 +41,18 @@ func openContext(depth uintptr) (c aioContext, err error) {
 	return c, nil
 }
 
+// hasSpareContexts reports whether the machine's processes use less than a quarter of fs.aio-max-nr. By default, the
+// rest suffices for the first queue and the log of 300 stores.
+func hasSpareContexts() bool {
+	readCount := func(name string) int {
+		// An unreadable setting counts as 0.
+		text, _ := os.ReadFile("/proc/sys/fs/" + name)
+		count, _ := strconv.Atoi(strings.TrimSpace(string(text)))
+		return count
+	}
+	return readCount("aio-nr") < readCount("aio-max-nr")/4
+}
+
 // takeEvents fills a prefix of events without waiting, and returns its length.
 func (c *aioContext) takeEvents(events []completionEvent) int {
 	var timeout unix.Timespec
@@ -48,4 +62,12 @@ func (c *aioContext) takeEvents(events []completionEvent) int {
 		return 0
 	}
 	return int(count)
+}
+
+// waitForEvent blocks its thread until it has taken one event.
+func (c *aioContext) waitForEvent(event *completionEvent) {
+	// With valid arguments the only error is EINTR.
+	for count := uintptr(0); count != 1; {
+		count, _, _ = unix.Syscall6(unix.SYS_IO_GETEVENTS, c.context, 1, 1, uintptr(unsafe.Pointer(event)), 0, 0)
+	}
 }

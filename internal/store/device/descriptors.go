@@ -12,7 +12,7 @@ import (
 const (
 	// Half of the descriptors, up to maxSpareDescriptorCount, are left for connections, the log and the delta.
 	maxSpareDescriptorCount = 8 << 10
-	// maxReopenedCount bounds the descriptors of all reopenedFile.
+	// maxReopenedCount bounds the descriptors of all blocking reads of a reopenedFile.
 	maxReopenedCount = 32
 	openRetryDelay   = 10 * time.Millisecond
 	openTimeout      = 10 * time.Second

@@ -41,17 +41,23 @@ func OpenFile(path string) (*File, error) {
 	// Both calls only save resources: the pages that writing left in the kernel's cache, and an inode update per read.
 	_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED)
 	_, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_DIRECT|unix.O_NOATIME)
-	if isDescriptorScarce(file) {
-		return &File{reader: reopenedFile{path, flags}, isDirect: true}, file.Close()
-	}
-
 	f := &File{reader: file, isDirect: true, descriptor: uint32(descriptor)}
 	f.mode.Store(modeNoWait)
 	var fileSystem unix.Statfs_t
 	if unix.Fstatfs(descriptor, &fileSystem) == nil && (fileSystem.Type == unix.OVERLAYFS_SUPER_MAGIC || fileSystem.Type == unix.TMPFS_MAGIC) {
 		f.mode.Store(modeMayWait)
 	}
+	if isDescriptorScarce(file) {
+		f.reader = reopenedFile{path, flags}
+		return f, file.Close()
+	}
 	return f, nil
+}
+
+// openWithoutWaiting fails if the kernel would have to read a directory, and before Linux 5.12.
+func (f reopenedFile) openWithoutWaiting() (descriptor int, err error) {
+	const resolveCached = 0x20 // RESOLVE_CACHED
+	return unix.Openat2(unix.AT_FDCWD, f.path, &unix.OpenHow{Flags: uint64(f.flags | unix.O_NOATIME | unix.O_CLOEXEC), Resolve: resolveCached})
 }
 
 // BypassCache makes the writes to a file direct, if its file system allows that. They must then be aligned.

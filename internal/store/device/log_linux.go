@@ -3,91 +3,103 @@ package device
 import (
 	"os"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// opcodeSyncData is IOCB_CMD_FDSYNC.
-	opcodeSyncData = 3
-	// maxRawWriteSize bounds a copy into the kernel's cache during which no other goroutine runs.
-	maxRawWriteSize = 64 << 10
-)
+// opcodeSyncData is IOCB_CMD_FDSYNC.
+const opcodeSyncData = 3
 
 // systemFileSystem is vfs.Default before any fault injection replaces it.
 var systemFileSystem = vfs.Default
 
-// NewLogFileSystem returns vfs.Default, with appends and syncs that the Go scheduler does not see as system calls.
+// NewLogFileSystem returns vfs.Default, with syncs that the Go scheduler does not see as system calls.
 //
 // A blocking fdatasync holds its processor until the runtime's monitor thread has handed that to
-// another thread. The monitor then polls at its highest rate (journal/write-cost.md).
+// another thread. The monitor then polls at its highest rate (journal/decisions/write-cost.md).
+// A write remains an ordinary system call, since even one into the kernel's cache can wait for the disk.
 func NewLogFileSystem() vfs.FS {
 	if vfs.Default != systemFileSystem {
 		return vfs.Default
 	}
-	return logFileSystem{vfs.Default}
+	return logFileSystem{vfs.Default, sync.OnceValues(openSyncer)}
 }
 
-type logFileSystem struct{ vfs.FS }
+type logFileSystem struct {
+	vfs.FS
+	getSyncer func() (*syncer, error)
+}
 
 func (s logFileSystem) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := s.FS.OpenReadWrite(path, category, options...)
 	if err != nil {
 		return nil, err
 	}
-	return logFile{file}, nil
+	return logFile{file, s.getSyncer}, nil
 }
 
-type logFile struct{ vfs.File }
-
-func (f logFile) WriteAt(data []byte, offset int64) (int, error) {
-	// A 32-bit system divides the offset between two arguments.
-	if len(data) <= maxRawWriteSize && unsafe.Sizeof(uintptr(0)) == 8 {
-		count, _, errno := unix.RawSyscall6(unix.SYS_PWRITE64, f.Fd(), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), uintptr(offset), 0, 0)
-		if errno == 0 && int(count) == len(data) {
-			return len(data), nil
-		}
-	}
-	return f.File.WriteAt(data, offset)
+type logFile struct {
+	vfs.File
+	getSyncer func() (*syncer, error)
 }
 
-func (f logFile) SyncData() error {
-	s, err := getSyncer()
+// StartSyncData submits an fdatasync, or returns nil if the kernel refuses that. The caller polls it to its end before
+// it starts another on the file system. notify runs on a goroutine of the file system, and may poll and start syncs.
+func (f logFile) StartSyncData(notify func()) (poll func(mustWait bool) (isDone bool, err error)) {
+	s, err := f.getSyncer()
 	if err != nil {
-		return f.File.SyncData()
+		return nil
 	}
-	return s.syncData(f.File)
+	s.notify.Store(&notify)
+	s.block = controlBlock{opcode: opcodeSyncData, descriptor: uint32(f.Fd()), flags: flagEventDescriptor, eventDescriptor: s.eventDescriptor}
+	s.pointer = &s.block
+	if _, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, s.context, 1, uintptr(unsafe.Pointer(&s.pointer))); errno != 0 {
+		// No sync has started, so none has consumed a write error. Linux before 4.18 always refuses.
+		return nil
+	}
+	return s.pollSync
 }
 
 // syncer performs one fdatasync at a time through AIO. It lasts as long as the process.
 type syncer struct {
 	aioContext
-	mutex   sync.Mutex
+	notify  atomic.Pointer[func()]
 	block   controlBlock
 	pointer *controlBlock
 }
 
-var getSyncer = sync.OnceValues(func() (*syncer, error) {
+func openSyncer() (*syncer, error) {
 	context, err := openContext(1)
-	return &syncer{aioContext: context}, err
-})
+	if err != nil {
+		return nil, err
+	}
+	s := &syncer{aioContext: context}
+	s.notify.Store(new(func() {}))
+	go s.notifyOfCompletions()
+	return s, nil
+}
 
-func (s *syncer) syncData(file vfs.File) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.block = controlBlock{opcode: opcodeSyncData, descriptor: uint32(file.Fd()), flags: flagEventDescriptor, eventDescriptor: s.eventDescriptor}
-	s.pointer = &s.block
-	_, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, s.context, 1, uintptr(unsafe.Pointer(&s.pointer)))
-	if errno != 0 {
-		// No sync has started, so none has consumed a write error. Linux before 4.18 always refuses.
-		return file.SyncData()
-	}
+// notifyOfCompletions leaves the events to pollSync, which therefore never waits for this goroutine.
+func (s *syncer) notifyOfCompletions() {
+	// The only error is that of a closed file.
+	_ = s.poller.Read(func(uintptr) bool {
+		(*s.notify.Load())()
+		return false
+	})
+}
+
+func (s *syncer) pollSync(mustWait bool) (isDone bool, err error) {
 	var events [1]completionEvent
-	err := s.poller.Read(func(uintptr) bool { return s.takeEvents(events[:]) > 0 })
-	if err == nil && events[0].result != 0 {
-		return os.NewSyscallError("fdatasync", unix.Errno(-events[0].result))
+	if mustWait {
+		s.waitForEvent(&events[0])
+	} else if s.takeEvents(events[:]) == 0 {
+		return false, nil
 	}
-	return err
+	if events[0].result != 0 {
+		return true, os.NewSyscallError("fdatasync", unix.Errno(-events[0].result))
+	}
+	return true, nil
 }

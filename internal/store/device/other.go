@@ -20,5 +20,7 @@ func OpenFile(path string) (*File, error) { return openBuffered(path) }
 
 func openKernelQueue(func([]*Read)) (kernelQueue, error) { return nil, errors.ErrUnsupported }
 
+func hasSpareContexts() bool { return false }
+
 // BypassCache does nothing on this system.
 func BypassCache(uintptr) {}

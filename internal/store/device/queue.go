@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/base/monotonic"
@@ -12,6 +13,8 @@ import (
 const (
 	// maxDepth bounds the reads in flight. A deeper queue can exceed the device's, on which a submission blocks.
 	maxDepth = 128
+	// Queues that are in use together divide maxDepth, down to minDepth each. Smaller batches would cost much more CPU time.
+	minDepth = 32
 	// maxBackgroundDepth bounds the time for which a foreground read waits behind background reads.
 	maxBackgroundDepth = 64
 	// sharedBackgroundDepth replaces it for sharingPeriod after each foreground batch.
@@ -47,7 +50,7 @@ func (r *Read) ReadBlocking() {
 	}
 }
 
-func (r *Read) getDepth() int { return min(1+len(r.Buffer)/depthUnitSize, maxBackgroundDepth/2) }
+func (r *Read) getDepth() int { return min(1+len(r.Buffer)/depthUnitSize, minDepth) }
 
 // Batch is a set of reads that is reported as a whole.
 type Batch struct {
@@ -90,19 +93,22 @@ type kernelQueue interface {
 	close() error
 }
 
-// Queue schedules the reads of a process. It is safe for concurrent use.
+// Queue schedules reads, and reports them on one goroutine at a time if it has AIO. It is safe for concurrent use.
 type Queue struct {
 	report func(completed []*Batch)
 	// kernel is nil if all reads block.
 	kernel kernelQueue
 	// unreported counts batches.
 	unreported sync.WaitGroup
+	// busyTime is a time.Duration.
+	busyTime, completionCount atomic.Int64
 
 	mutex                  sync.Mutex
 	foreground, background batchList
 	// depth includes backgroundDepth.
 	depth, backgroundDepth int
 	sharedUntil            monotonic.Instant
+	otherQueueCount        int
 	// isSubmitting gives one goroutine the use of submitted.
 	isSubmitting bool
 	submitted    []*Read
@@ -120,6 +126,33 @@ func NewQueue(report func(completed []*Batch)) *Queue {
 	}
 	q.kernel = kernel
 	return q
+}
+
+// NewAdditionalQueue is NewQueue for a process that already has a queue. It returns nil if AIO is unavailable, or if
+// the machine's contexts are scarce, so that other processes still get their first.
+func NewAdditionalQueue(report func(completed []*Batch)) *Queue {
+	if !hasSpareContexts() {
+		return nil
+	}
+	q := &Queue{report: report}
+	kernel, err := openKernelQueue(q.completeKernelReads)
+	if err != nil {
+		return nil
+	}
+	q.kernel = kernel
+	return q
+}
+
+// SetQueueCount gives the queue its share of the device's depth, as one of count queues.
+func (q *Queue) SetQueueCount(count int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.otherQueueCount = count - 1
+}
+
+// TakeUsage returns the completions of AIO since its last call, and the time that handling and reporting them took.
+func (q *Queue) TakeUsage() (busyTime time.Duration, readCount int64) {
+	return time.Duration(q.busyTime.Swap(0)), q.completionCount.Swap(0)
 }
 
 // NewBlockingQueue is NewQueue without AIO, whose wait for completions would stop a simulated clock.
@@ -160,9 +193,10 @@ func (q *Queue) Submit(batches ...*Batch) {
 // and then also starts the reads that other goroutines have added.
 func (q *Queue) startReadsLocked() {
 	for !q.isSubmitting {
-		q.submitted = q.takeReadsLocked(q.submitted[:0], &q.foreground, maxDepth)
+		depthLimit := max(maxDepth/(1+q.otherQueueCount), minDepth)
+		q.submitted = q.takeReadsLocked(q.submitted[:0], &q.foreground, depthLimit)
 		if q.foreground.head == nil && q.background.head != nil {
-			q.submitted = q.takeReadsLocked(q.submitted, &q.background, q.getBackgroundLimitLocked())
+			q.submitted = q.takeReadsLocked(q.submitted, &q.background, min(q.getBackgroundLimitLocked(), depthLimit))
 		}
 		if len(q.submitted) == 0 {
 			return
@@ -239,6 +273,7 @@ func (q *Queue) readBlocking(read *Read) {
 }
 
 func (q *Queue) completeKernelReads(reads []*Read) {
+	start := monotonic.Now()
 	succeeded := reads[:0]
 	var delayed []*Read
 	for _, read := range reads {
@@ -256,6 +291,8 @@ func (q *Queue) completeKernelReads(reads []*Read) {
 		go q.startReads(delayed, true)
 	}
 	q.completeReads(succeeded)
+	q.completionCount.Add(int64(len(succeeded)))
+	q.busyTime.Add(int64(monotonic.Now() - start))
 }
 
 func (q *Queue) completeReads(reads []*Read) {

@@ -174,6 +174,21 @@ func TestBackgroundDepthFallsAfterForegroundReads(t *testing.T) {
 	}
 }
 
+func TestQueuesDivideTheDepth(t *testing.T) {
+	for queueCount, expectedDepth := range map[int]int64{1: maxDepth, 2: maxDepth / 2, 16: minDepth} {
+		synctest.Test(t, func(t *testing.T) {
+			queue := NewBlockingQueue(func([]*Batch) {})
+			queue.SetQueueCount(queueCount)
+			stalled := &stalledReader{isReleased: make(chan struct{})}
+			queue.Submit(&Batch{Reads: slices.Repeat([]Read{{File: WrapFile(stalled)}}, 200)})
+			synctest.Wait()
+			assert.Equal(t, expectedDepth, stalled.readCount.Load())
+			close(stalled.isReleased)
+			require.NoError(t, queue.Close())
+		})
+	}
+}
+
 func TestBatchesShareOneSubmission(t *testing.T) {
 	file, _ := createFile(t, 64*Alignment)
 	queue := newTestQueue(t)

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -23,6 +24,8 @@ type Version struct {
 	Timestamp uint64
 	// Value is nil if the key has no version at or below the requested timestamp.
 	Value []byte
+	// HasLaterVersion reports a version above the requested timestamp. Only a forward Scan sets it.
+	HasLaterVersion bool
 }
 
 // View selects how a Cursor reads.
@@ -42,6 +45,9 @@ const (
 //
 // An I/O error or a damaged file makes this and all later reads of the view return nothing, so check Err before using results.
 type Cursor struct {
+	// AdmitValue, unless nil, precedes the allocation of a value that is stored in chunks. Its error becomes that of the cursor.
+	AdmitValue func(valueBytes int) error
+
 	db        *DB
 	iterator  *pebble.Iterator
 	hasBounds bool
@@ -54,6 +60,11 @@ type Cursor struct {
 	probed []byte
 	// seekDebt rises by keysPerSeek with each seek of GetNewestAscending, and falls by 1 with each key.
 	seekDebt int
+
+	// isInPrefix reports that the last seek was limited to one prefix.
+	isInPrefix, hasSkippedChunks bool
+	// joined holds the last value that was read from chunks.
+	chunkTarget, joined []byte
 }
 
 // Open closes the current view, if any, and captures a new one.
@@ -68,7 +79,7 @@ func (c *Cursor) Open(db *DB, view View) {
 		panic(err)
 	}
 	c.db, c.iterator = db, iterator
-	c.hasBounds = false
+	c.hasBounds, c.hasSkippedChunks = false, false
 	c.err = nil
 	c.probed, c.seekDebt = c.probed[:0], 0
 }
@@ -88,8 +99,17 @@ func (c *Cursor) GetReadTime() time.Duration {
 func (c *Cursor) Close() {
 	if c.iterator != nil {
 		c.setError(c.iterator.Close())
-		c.iterator = nil
+		c.iterator, c.joined = nil, nil
+		if cap(c.value) > MaxUnchunkedBytes {
+			c.value = nil
+		}
 	}
+}
+
+// Reset is Close for a cursor whose error must not fail later reads that need no view.
+func (c *Cursor) Reset() {
+	c.Close()
+	c.err = nil
 }
 
 // Err returns the first error since Open.
@@ -109,8 +129,24 @@ func (c *Cursor) check(isValid bool) bool {
 	return isValid
 }
 
-func (c *Cursor) getValue() []byte {
+// checkForward is check for a move toward greater keys, which it continues past chunks.
+func (c *Cursor) checkForward(isValid bool) bool {
+	return c.check(isValid && (!isChunkKey(c.iterator.Key()) || c.skipChunksForward()))
+}
+
+// checkBackward is check for a move toward smaller keys, which it continues past chunks.
+func (c *Cursor) checkBackward(isValid bool) bool {
+	return c.check(isValid && (!isChunkKey(c.iterator.Key()) || c.skipChunksBackward()))
+}
+
+func (c *Cursor) getValue() []byte { return c.getValueStart(math.MaxInt) }
+
+// getValueStart returns the value under the iterator, or at least its first minBytes.
+func (c *Cursor) getValueStart(minBytes int) []byte {
 	value, err := c.iterator.ValueAndErr()
+	if len(value) == 0 && err == nil {
+		return c.readChunks(minBytes)
+	}
 	c.setError(err)
 	return value
 }
@@ -134,7 +170,7 @@ func (c *Cursor) GetRecord(space Space, name []byte) []byte {
 	}
 	c.clearBounds()
 	c.target = space.appendRecordKey(c.target[:0], name)
-	if !c.check(c.iterator.SeekPrefixGE(c.target)) {
+	if !c.seekForward(c.target, true) {
 		return nil
 	}
 	return c.getValue()
@@ -151,7 +187,7 @@ func (c *Cursor) ScanRecords(space Space, start, end []byte, visit func(name, va
 		c.upper = space.appendRecordKey(c.upper[:0], end)
 	}
 	c.setBounds()
-	for isValid := c.iterator.First(); c.check(isValid); isValid = c.iterator.Next() {
+	for isValid := c.seekForward(c.lower, false); isValid; isValid = c.checkForward(c.iterator.Next()) {
 		key := c.iterator.Key()
 		if value := c.getValue(); c.err != nil || !visit(key[spaceBytes:len(key)-1], value) {
 			return
@@ -161,13 +197,22 @@ func (c *Cursor) ScanRecords(space Space, start, end []byte, visit func(name, va
 
 // GetVersion returns the newest version of key at or below timestamp.
 func (c *Cursor) GetVersion(space Space, key []byte, timestamp uint64) Version {
+	return c.findVersion(space, key, timestamp, math.MaxInt)
+}
+
+// PeekNewest returns the newest version of key, with only the start of a wide value.
+func (c *Cursor) PeekNewest(space Space, key []byte) Version {
+	return c.findVersion(space, key, MaxTimestamp, chunkBytes)
+}
+
+func (c *Cursor) findVersion(space Space, key []byte, timestamp uint64, minValueBytes int) Version {
 	if c.err != nil {
 		return Version{Key: key}
 	}
 	c.clearBounds()
 	c.target = space.appendVersionKey(c.target[:0], key, timestamp)
-	c.check(c.iterator.SeekPrefixGE(c.target))
-	return c.getTargetVersion(key)
+	c.seekForward(c.target, true)
+	return c.getTargetVersion(key, minValueBytes)
 }
 
 // GetBoundedVersion is GetVersion for a space with long runs of tombstones. If key is absent, GetVersion steps over
@@ -180,27 +225,27 @@ func (c *Cursor) GetBoundedVersion(space Space, key []byte, timestamp uint64) Ve
 	c.target = space.appendVersionKey(c.target[:0], key, timestamp)
 	c.lower, c.upper = append(c.lower[:0], c.target...), space.appendBound(c.upper[:0], c.key)
 	c.setBounds()
-	c.check(c.iterator.SeekPrefixGE(c.target))
-	return c.getTargetVersion(key)
+	c.seekForward(c.target, true)
+	return c.getTargetVersion(key, math.MaxInt)
 }
 
 // ScanKeyVersions visits the versions of key at or below timestamp, newest first.
 func (c *Cursor) ScanKeyVersions(space Space, key []byte, timestamp uint64, visit func(Version)) {
-	for version := c.GetBoundedVersion(space, key, timestamp); version.Value != nil; version = c.getTargetVersion(key) {
+	for version := c.GetBoundedVersion(space, key, timestamp); version.Value != nil; version = c.getTargetVersion(key, math.MaxInt) {
 		visit(version)
-		c.check(c.iterator.Next())
+		c.checkForward(c.iterator.Next())
 	}
 }
 
 // getTargetVersion returns the version under the iterator if it belongs to the key of c.target.
-func (c *Cursor) getTargetVersion(key []byte) Version {
+func (c *Cursor) getTargetVersion(key []byte, minValueBytes int) Version {
 	if !c.iterator.Valid() || !isSameUserKey(c.target, c.iterator.Key()) {
 		return Version{Key: key}
 	}
-	return Version{Key: key, Timestamp: getTimestamp(c.iterator.Key()), Value: c.getValue()}
+	return Version{Key: key, Timestamp: getTimestamp(c.iterator.Key()), Value: c.getValueStart(minValueBytes)}
 }
 
-// GetNewestAscending returns the newest version of key, for a long run of ascending keys. Keys in
+// GetNewestAscending is PeekNewest for a long run of ascending keys. Keys in
 // a gap between stored keys share one seek. A seek reads a block of every level, so keys that share too few, as
 // random ones do, are looked up through the bloom filters.
 func (c *Cursor) GetNewestAscending(space Space, key []byte) Version {
@@ -213,17 +258,17 @@ func (c *Cursor) GetNewestAscending(space Space, key []byte) Version {
 	c.seekDebt = max(c.seekDebt-1, 0)
 	if !isContinued || c.iterator.Valid() && compareKeys(c.iterator.Key(), c.target) < 0 {
 		if c.seekDebt > initialSeekCount*keysPerSeek {
-			return c.GetVersion(space, key, MaxTimestamp)
+			return c.PeekNewest(space, key)
 		}
 		c.seekDebt += keysPerSeek
 		if !isContinued {
 			c.lower, c.upper = append(c.lower[:0], c.target...), space.appendEnd(c.upper[:0], nil)
 			c.setBounds()
 		}
-		c.check(c.iterator.SeekGE(c.target))
+		c.seekForward(c.target, false)
 	}
 	c.probed = append(c.probed[:0], c.target...)
-	return c.getTargetVersion(key)
+	return c.getTargetVersion(key, chunkBytes)
 }
 
 // ScanVersions visits every version of the keys in [start, end), until visit returns false.
@@ -234,10 +279,10 @@ func (c *Cursor) ScanVersions(space Space, start, end []byte, visit func(Version
 		return
 	}
 	c.setBounds()
-	for isValid := c.iterator.First(); c.check(isValid); isValid = c.iterator.Next() {
+	for isValid := c.seekForward(c.lower, false); isValid; isValid = c.checkForward(c.iterator.Next()) {
 		encoded := c.iterator.Key()
 		c.key = appendUserKey(c.key[:0], encoded)
-		if value := c.getValue(); c.err != nil || !visit(Version{c.key, getTimestamp(encoded), value}) {
+		if value := c.getValue(); c.err != nil || !visit(Version{Key: c.key, Timestamp: getTimestamp(encoded), Value: value}) {
 			return
 		}
 	}
@@ -255,27 +300,37 @@ func GetSharedPrefix(start, end []byte) []byte {
 // Scan visits each key in [start, end) once, with its newest version at or below timestamp, until
 // visit returns false. It also visits keys without such a version, so that callers can bound work.
 func (c *Cursor) Scan(space Space, start, end []byte, timestamp uint64, reverse bool, visit func(Version) bool) {
+	c.scan(space, start, end, timestamp, reverse, false, visit)
+}
+
+// ScanBounded is Scan for a space with long runs of tombstones, as GetBoundedVersion is GetVersion.
+func (c *Cursor) ScanBounded(space Space, start, end []byte, timestamp uint64, reverse bool, visit func(Version) bool) {
+	c.scan(space, start, end, timestamp, reverse, true, visit)
+}
+
+func (c *Cursor) scan(space Space, start, end []byte, timestamp uint64, reverse, boundsPrefix bool, visit func(Version) bool) {
 	c.lower, c.upper = space.appendBound(c.lower[:0], start), space.appendEnd(c.upper[:0], end)
 	switch {
 	case c.err != nil || compareKeys(c.lower, c.upper) >= 0:
 	case reverse:
 		c.setBounds()
 		c.scanBackward(space, timestamp, visit)
-	case GetSharedPrefix(start, end) != nil:
+	case !boundsPrefix && GetSharedPrefix(start, end) != nil:
 		c.clearBounds()
 		c.scanForward(space, timestamp, true, visit)
 	default:
 		c.setBounds()
-		c.scanForward(space, timestamp, false, visit)
+		c.scanForward(space, timestamp, GetSharedPrefix(start, end) != nil, visit)
 	}
 }
 
 // seekForward moves to the first key at or after target, with bloom filters if isOnePrefix.
 func (c *Cursor) seekForward(target []byte, isOnePrefix bool) bool {
+	c.isInPrefix = isOnePrefix
 	if isOnePrefix {
-		return c.check(c.iterator.SeekPrefixGE(target))
+		return c.checkForward(c.iterator.SeekPrefixGE(target))
 	}
-	return c.check(c.iterator.SeekGE(target))
+	return c.checkForward(c.iterator.SeekGE(target))
 }
 
 // enterKey makes the key under the iterator the current key of a scan.
@@ -291,7 +346,7 @@ func (c *Cursor) scanForward(space Space, timestamp uint64, isOnePrefix bool, vi
 		c.enterKey()
 		version, isOnKey := Version{Key: c.key}, true
 		for steps := 0; isOnKey && getTimestamp(c.iterator.Key()) > timestamp; steps++ {
-			isValid = c.skipVersions(space, timestamp, steps, isOnePrefix)
+			isValid, version.HasLaterVersion = c.skipVersions(space, timestamp, steps, isOnePrefix), true
 			isOnKey = isValid && c.isOnCurrentKey()
 		}
 		if isOnKey {
@@ -311,7 +366,7 @@ func (c *Cursor) scanForward(space Space, timestamp uint64, isOnePrefix bool, vi
 // so it follows only after several steps.
 func (c *Cursor) skipVersions(space Space, timestamp uint64, stepCount int, isOnePrefix bool) bool {
 	if stepCount != maxVersionSteps {
-		return c.check(c.iterator.Next())
+		return c.checkForward(c.iterator.Next())
 	}
 	c.target = space.appendVersionKey(c.target[:0], c.key, timestamp)
 	return c.seekForward(c.target, isOnePrefix)
@@ -319,23 +374,23 @@ func (c *Cursor) skipVersions(space Space, timestamp uint64, stepCount int, isOn
 
 // scanBackward meets the versions of each key oldest first, so it keeps a copy of the best so far.
 func (c *Cursor) scanBackward(space Space, timestamp uint64, visit func(Version) bool) {
-	for isValid := c.check(c.iterator.Last()); isValid; {
+	for isValid := c.checkBackward(c.iterator.Last()); isValid; {
 		c.enterKey()
 		version := Version{Key: c.key}
 		for steps := 0; isValid && c.isOnCurrentKey(); steps++ {
 			if steps == maxVersionSteps {
 				c.target = space.appendVersionKey(c.target[:0], c.key, timestamp)
-				if c.check(c.iterator.SeekGE(c.target)) && c.isOnCurrentKey() {
+				if c.seekForward(c.target, false) && c.isOnCurrentKey() {
 					c.copyVersion(&version)
 				}
 				c.target = space.appendBound(c.target[:0], c.key)
-				isValid = c.check(c.iterator.SeekLT(c.target))
+				isValid = c.checkBackward(c.iterator.SeekLT(c.target))
 				break
 			}
 			if getTimestamp(c.iterator.Key()) <= timestamp {
 				c.copyVersion(&version)
 			}
-			isValid = c.check(c.iterator.Prev())
+			isValid = c.checkBackward(c.iterator.Prev())
 		}
 		if c.err != nil || !visit(version) {
 			return

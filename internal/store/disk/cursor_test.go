@@ -36,4 +36,15 @@ func TestBoundedLookupSkipsTombstonesOfOtherKeys(t *testing.T) {
 	require.Equal(t, []string{"newest", "oldest"}, values)
 	require.Nil(t, cursor.GetBoundedVersion(testSpace, buildKey(2), MaxTimestamp).Value)
 	require.Less(t, cursor.iterator.Stats().InternalStats.PointCount, uint64(2*keyCount))
+
+	cursor.Open(db, CheckView)
+	values = nil
+	for id := range keyCount {
+		cursor.ScanBounded(testSpace, buildKey(id), buildKey(id+1), MaxTimestamp, false, func(version Version) bool {
+			values = append(values, string(version.Value))
+			return true
+		})
+	}
+	require.Equal(t, []string{"newest"}, values)
+	require.Less(t, cursor.iterator.Stats().InternalStats.PointCount, uint64(2*keyCount))
 }

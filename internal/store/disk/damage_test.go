@@ -54,7 +54,7 @@ func newDamageFixture(t *testing.T) *damageFixture {
 }
 
 func compactAll(t *testing.T, db *DB) error {
-	return db.pebble.Compact(t.Context(), getGroupSpan(0).Start, getGroupSpan(3).End, false)
+	return db.compact(t.Context(), getGroupSpan(0).Start, getGroupSpan(3).End)
 }
 
 func (f *damageFixture) open() *DB {

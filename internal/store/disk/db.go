@@ -6,7 +6,7 @@
 //	version: group ID | kind | index ID, first column | 0x00 | other columns | ^timestamp | suffix length
 //
 // Pebble's prefix ends at the 0x00 sentinel, so one bloom filter entry serves both a point read and
-// a scan under one first column. Versions of a key sort newest first.
+// a scan under one first column. Versions of a key sort newest first. A wide value is stored in chunks (chunks.go).
 //
 // There is no write-ahead log, because the Raft log is one: a crash loses a suffix of the batches.
 // A damaged, missing or unreadable table fails only the reads that meet it. Any other I/O error fails the whole DB, and the process must then stop.
@@ -33,6 +33,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/base/machine"
+	"ordex.invalid/ordex.git/internal/base/pacing"
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/store/device"
 )
@@ -40,6 +41,10 @@ import (
 const (
 	minMemtableBytes = 1 << 20
 	maxMemtableBytes = 64 << 20
+	// Memtables beyond reservedMemtableCount take their memory from the block cache.
+	reservedMemtableCount = 2
+	// The deletion of merged or resolved keys rewrites the tables that it covers in part, so all are small.
+	tableBytes = 4 << 20
 	// throttleSublevels is the L0 depth at which bulk writes wait for compactions.
 	throttleSublevels = 12
 	// rangeDeletionFlushDelay bounds how long deleted ranges keep their disk space. A flush leads to a
@@ -63,13 +68,18 @@ type Config struct {
 
 // DB is the database of a store. It is safe for concurrent use.
 type DB struct {
+	// Pacing paces all bulk work of the store.
+	Pacing *pacing.Controller
+	// stallCount is positive while writes of every class wait for a flush.
+	stallCount   atomic.Int32
 	getDiskUsage func() diskspace.Usage
 	// maxLevel0Bytes, unless 0, is the size of L0 at which bulk writes wait.
 	maxLevel0Bytes  int64
 	pebble          *pebble.DB
 	options         *pebble.Options
-	pacer           pacer
+	reads           readActivity
 	scheduler       scheduler
+	bulkSpans       bulkSpans
 	directory       string
 	testFS          vfs.FS
 	damaged         damagedTables
@@ -77,6 +87,7 @@ type DB struct {
 	ingestFileCount atomic.Uint64
 
 	purgeRepairs repairCounter
+	usesChunks   atomic.Bool
 
 	failOnce sync.Once
 	failed   chan struct{}
@@ -87,8 +98,8 @@ type DB struct {
 func Open(config Config) (*DB, error) {
 	db := &DB{failed: make(chan struct{}), ingestDirectory: filepath.Join(config.Directory, "ingest")}
 	db.directory, db.testFS = config.Directory, config.FS
-	db.damaged.errors = map[string]error{}
-	db.startPacer()
+	db.damaged.errors, db.bulkSpans.writeTimes = map[string]error{}, map[writeSpan]time.Time{}
+	db.Pacing = pacing.NewController(machine.GetCoreCount())
 	db.options = db.buildOptions(config)
 	if err := machine.Acquire(db.openPebble); err != nil {
 		return nil, fmt.Errorf("open database in %s: %w", config.Directory, err)
@@ -106,6 +117,7 @@ func (db *DB) openPebble() (err error) {
 	fileNames, _ := db.options.FS.List(db.directory)
 	for _, fileName := range fileNames {
 		if strings.HasPrefix(fileName, "OPTIONS-") {
+			db.scheduler.resumeDeferral()
 			if err := db.options.FS.Remove(filepath.Join(db.directory, fileName)); err != nil {
 				return err
 			}
@@ -135,11 +147,11 @@ func (db *DB) openPebble() (err error) {
 
 // GetMemtableReserve returns the memory that two memtables take beyond a block cache of cacheBytes.
 func GetMemtableReserve(cacheBytes int64) int64 {
-	return 2 * min(max(cacheBytes/2, minMemtableBytes), maxMemtableBytes)
+	return reservedMemtableCount * min(max(cacheBytes/2, minMemtableBytes), maxMemtableBytes)
 }
 
 func (db *DB) buildOptions(config Config) *pebble.Options {
-	memtableBytes := GetMemtableReserve(config.CacheBytes) / 2
+	memtableBytes := GetMemtableReserve(config.CacheBytes) / reservedMemtableCount
 	fs := cmp.Or(config.FS, vfs.Default)
 	if config.Space != nil {
 		fs = config.Space.WrapFS(fs)
@@ -150,7 +162,7 @@ func (db *DB) buildOptions(config Config) *pebble.Options {
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		DisableWAL:         true,
 		// Pebble charges the current and the recycled memtable to the block cache.
-		CacheSize:                   config.CacheBytes + 2*memtableBytes,
+		CacheSize:                   config.CacheBytes + reservedMemtableCount*memtableBytes,
 		MemTableSize:                uint64(memtableBytes),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
@@ -169,13 +181,14 @@ func (db *DB) buildOptions(config Config) *pebble.Options {
 					_ = db.checkRead(err)
 				}
 			},
-			WriteStallBegin: func(pebble.WriteStallBeginInfo) { db.pacer.waitingWriterCount.Add(1) },
-			WriteStallEnd:   func() { db.pacer.waitingWriterCount.Add(-1) },
+			WriteStallBegin: func(pebble.WriteStallBeginInfo) { db.stallCount.Add(1) },
+			WriteStallEnd:   func() { db.stallCount.Add(-1) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { db.damaged.add(info.Path, info.Details) },
 		},
 	}
-	options.TargetFileSizes[0] = 8 << 20
+	options.FlushSplitBytes = 4 * tableBytes
 	for level := range options.Levels {
+		options.TargetFileSizes[level] = tableBytes
 		options.Levels[level] = pebble.LevelOptions{
 			BlockSize:      4 << 10,
 			IndexBlockSize: 256 << 10,
@@ -185,17 +198,18 @@ func (db *DB) buildOptions(config Config) *pebble.Options {
 	}
 	// Value blocks are a precondition of the columnar format, but none is written.
 	options.Experimental.EnableValueBlocks = func() bool { return true }
-	options.Experimental.SpanPolicyFunc = getSpanPolicy
+	options.Experimental.SpanPolicyFunc = db.getSpanPolicy
 	// An ingest that is queued as a memtable is durable only through the write-ahead log.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	db.scheduler.pacer, options.Experimental.CompactionScheduler = &db.pacer, &db.scheduler
+	db.scheduler.pacing, options.Experimental.CompactionScheduler = db.Pacing, &db.scheduler
+	db.scheduler.loadSublevels = int32(min(max(deferredMemtableBytes/memtableBytes, minLoadSublevels), maxLoadSublevels))
 	options.EnsureDefaults()
 	if config.Space != nil {
 		db.getDiskUsage = config.Space.Get
 		db.scaleToDisk(options, config.Space.Get())
 	}
 	if config.BoundsMemtables {
-		options.MemTableStopWritesThreshold = min(options.MemTableStopWritesThreshold, int(2*uint64(memtableBytes)/options.MemTableSize))
+		options.MemTableStopWritesThreshold = min(options.MemTableStopWritesThreshold, int(reservedMemtableCount*uint64(memtableBytes)/options.MemTableSize))
 	}
 	return options
 }
@@ -266,17 +280,13 @@ func (db *DB) Flush() error {
 
 // WaitForCapacity blocks while compactions are behind.
 func (db *DB) WaitForCapacity(ctx context.Context) error {
-	db.pacer.waitingWriterCount.Add(1)
-	defer db.pacer.waitingWriterCount.Add(-1)
-	for limit := db.scheduler.getThrottleSublevels(); db.isBacklogged(limit); {
+	for db.isBacklogged(db.scheduler.getThrottleSublevels()) {
 		if err := wait.Sleep(ctx, throttleInterval); err != nil {
 			return err
 		}
 	}
 	return nil
 }
-
-func (db *DB) countSublevels() int32 { return db.pebble.Metrics().Levels[0].Sublevels }
 
 // EstimateGroupBytes returns the approximate size of a group's files, or 0 if one is damaged. It omits the memtable.
 func (db *DB) EstimateGroupBytes(groupID uint32) uint64 {

@@ -4,18 +4,10 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 // getGroupID returns the group of a Pebble key.
 func getGroupID(key []byte) uint32 { return binary.BigEndian.Uint32(key) }
-
-// getSpanPolicy ends each table with its group, so that a damaged table costs one replica, and can be
-// dropped without being read. Keys that share a Pebble prefix are different rows, so their values stay beside them.
-func getSpanPolicy(firstKey []byte) (pebble.SpanPolicy, []byte, error) {
-	return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, getGroupSpan(getGroupID(firstKey) + 1).Start, nil
-}
 
 // table is a live part of one of Pebble's files.
 type table struct {

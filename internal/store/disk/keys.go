@@ -105,12 +105,20 @@ func splitKey(key []byte) int {
 	if length == 0 || key[length-1] == 0 {
 		return length
 	}
+	if key[length-1] == chunkMarker {
+		if length -= chunkTrailerBytes; key[length-1] == 0 {
+			return length
+		}
+	}
 	return length - int(binary.LittleEndian.Uint16(key[length-2:])&^suffixMarker)
 }
 
 // isValidKey reports whether the comparer can order key, which comes from another process.
 func isValidKey(key []byte) bool {
-	if len(key) <= spaceBytes || key[spaceBytes-1] == math.MaxUint8 {
+	if len(key) > spaceBytes {
+		key, _ = cutChunkTrailer(key)
+	}
+	if len(key) <= spaceBytes || key[spaceBytes-1] == math.MaxUint8 || isChunkKey(key) {
 		return false
 	}
 	split := splitKey(key)
@@ -118,6 +126,9 @@ func isValidKey(key []byte) bool {
 }
 
 func compareSuffixes(a, b []byte) int {
+	if isChunkKey(a) || isChunkKey(b) {
+		return compareChunkSuffixes(a, b)
+	}
 	if len(a) == len(b) || len(a) == 0 || len(b) == 0 {
 		return bytes.Compare(a, b)
 	}
@@ -126,7 +137,7 @@ func compareSuffixes(a, b []byte) int {
 
 func compareKeys(a, b []byte) int {
 	splitA, splitB := splitKey(a), splitKey(b)
-	if splitA == splitB && len(a) == len(b) {
+	if splitA == splitB && len(a) == len(b) && isChunkKey(a) == isChunkKey(b) {
 		return bytes.Compare(a, b)
 	}
 	if order := bytes.Compare(a[:splitA], b[:splitB]); order != 0 {

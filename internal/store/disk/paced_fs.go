@@ -2,15 +2,14 @@ package disk
 
 import (
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ordex.invalid/ordex.git/internal/base/filesync"
-	"ordex.invalid/ordex.git/internal/base/machine"
+	"ordex.invalid/ordex.git/internal/base/pacing"
 )
 
-// pacedFS paces the tables that flushes and compactions write, on any number of cores, and detects unreadable tables.
+// pacedFS paces the tables that flushes and compactions write, and detects unreadable tables.
 type pacedFS struct {
 	vfs.FS
 	db *DB
@@ -30,8 +29,7 @@ func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	if fs.db.getDiskUsage != nil {
 		file = &spaceCheckingFile{File: file, db: fs.db, isCompaction: category == compactionCategory}
 	}
-	yieldsOnlyCore := category == compactionCategory && machine.GetCoreCount() == 1
-	return &pacedFile{File: newBufferedFile(file), db: fs.db, task: TaskPacer{pacer: &fs.db.pacer, resumedAt: time.Now()}, yieldsOnlyCore: yieldsOnlyCore}, nil
+	return &pacedFile{File: newBufferedFile(file), db: fs.db, task: fs.db.Pacing.NewTask(), isCompaction: category == compactionCategory}, nil
 }
 
 func (fs pacedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -41,23 +39,28 @@ func (fs pacedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error)
 	return fs.db.damaged.openTable(fs.FS, name, options)
 }
 
+// GetDiskUsage reports no free space while there are bulk spans. Pebble uses it only to bound the tables that it adds to a
+// compaction although they overlap nothing in it. It has no option for that, and would rewrite each large write several times.
+func (fs pacedFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := fs.FS.GetDiskUsage(path)
+	if !fs.db.bulkSpans.isEmpty() {
+		usage.AvailBytes = 0
+	}
+	return usage, err
+}
+
 type pacedFile struct {
 	vfs.File
-	db   *DB
-	task TaskPacer
-	// yieldsOnlyCore is not set for a flush, which writers would soon wait for.
-	yieldsOnlyCore bool
+	db           *DB
+	task         pacing.Task
+	isCompaction bool
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {
-	switch p := f.task.pacer; {
-	case p.waitingWriterCount.Load() > 0 || !p.hasReadWithin(pacedWindow):
-	case f.db.scheduler.sublevelCount.Load() >= throttleSublevels:
-		f.task.pauseAfter(longSlice, pacePause)
-	case f.yieldsOnlyCore && p.isServing():
-		f.task.pauseAfter(servingSlice, servingPause)
-	default:
-		f.task.pauseAfter(shortSlice, pacePause)
+	// Small writes would soon wait for a flush.
+	f.task.IsUrgent = !f.isCompaction || f.db.scheduler.isCompactionUrgent()
+	if f.isCompaction || f.db.stallCount.Load() == 0 && f.db.scheduler.memtableCount.Load() <= reservedMemtableCount {
+		f.task.PauseIfDue()
 	}
 	return f.File.Write(data)
 }

@@ -3,6 +3,7 @@ package disk
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"path/filepath"
 	"strings"
@@ -12,7 +13,11 @@ import (
 	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
-const purgePollInterval = 10 * time.Millisecond
+const (
+	purgePollInterval = 10 * time.Millisecond
+	// cursorTimeout is how long a purge waits for the cursors that keep an obsolete table.
+	cursorTimeout = time.Minute
+)
 
 // purgeGroupIDs are the groups in which Purge writes tombstones. No replica has one of these IDs.
 var purgeGroupIDs = []uint32{0, math.MaxInt32}
@@ -40,7 +45,10 @@ func (db *DB) Purge(ctx context.Context) error {
 	}
 	// Manifests hold the first and last keys of earlier tables, and cursors keep those tables.
 	for _, fileName := range fileNames {
-		for db.isObsolete(fileName) {
+		for start := time.Now(); db.isObsolete(fileName); {
+			if strings.HasSuffix(fileName, ".sst") && time.Since(start) > cursorTimeout {
+				return fmt.Errorf("waited %s for a scan or a copy to release the table %s", cursorTimeout, fileName)
+			}
 			if err := errors.Join(db.advanceManifest(), wait.Sleep(ctx, purgePollInterval)); err != nil {
 				return err
 			}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"ordex.invalid/ordex.git/internal/base/pacing"
 	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
@@ -15,29 +16,40 @@ const (
 	// A store is loading while it writes loadSampleBytes within each loadWindow.
 	loadSampleBytes = 1 << 20
 	loadWindow      = time.Second
-	// loadReadWindow is how long a read suspends the deferral of compactions.
-	loadReadWindow = 100 * time.Millisecond
-	// loadSublevels is the L0 depth up to which a load defers compactions.
-	loadSublevels = 8
-	// loadThrottleSublevels replaces throttleSublevels during a load. A transaction waits for its slowest
+	// A load defers compactions until L0 has the flushes of deferredMemtableBytes, within these depths.
+	deferredMemtableBytes              = 512 << 20
+	minLoadSublevels, maxLoadSublevels = 8, 48
+	// A load waits for compactions loadSlackSublevels deeper. A transaction waits for its slowest
 	// store, so no store may stall for each of its compactions.
-	loadThrottleSublevels = 24
+	loadSlackSublevels = 16
+	// That depth applies for deferralTimeout after the last deferral.
+	deferralTimeout = 30 * time.Second
+	// A search costs about 3 µs per sublevel. From busyDeltaReadRate searches a second, no compaction is deferred.
+	// Until largeWriteTimeout after the last spilled intent, they are then urgent at urgentSublevels.
+	largeWriteTimeout = time.Minute
+	busyDeltaReadRate = 500
+	urgentSublevels   = 10
 	// grantInterval is how often a compaction that was refused is offered a turn.
 	grantInterval = wait.Alignment
 )
 
-// scheduler is a pebble.CompactionScheduler that defers compactions while a load runs and no query reads.
+// scheduler is a pebble.CompactionScheduler that defers compactions during a load.
 // Each compaction of a scattered index rewrites all of it, so merging many flushes at once saves most of
-// that work (journal/bulk-load.md).
+// that work (journal/decisions/bulk-load.md).
 type scheduler struct {
-	pacer *pacer
-	db    pebble.DBForCompaction
+	pacing     *pacing.Controller
+	db         pebble.DBForCompaction
+	deltaReads readActivity
 
-	writtenBytes, sampledAt, loadingUntil atomic.Int64
+	// loadSublevels is the L0 depth up to which a load defers compactions.
+	loadSublevels int32
+	hasSmallDisk  bool
+
+	writtenBytes, sampledAt, loadingUntil, spillingUntil, deferredAt atomic.Int64
 	// cancelledAt is when a compaction last ran out of space.
 	cancelledAt atomic.Int64
-	// sublevelCount is as of the last sample.
-	sublevelCount, runningCount atomic.Int32
+	// sublevelCount and memtableCount are as of the last sample.
+	sublevelCount, memtableCount, runningCount atomic.Int32
 	// manualCount is the number of callers that wait for a compaction. It suspends the deferral.
 	manualCount atomic.Int32
 
@@ -52,7 +64,9 @@ func (db *DB) recordWrite(byteCount int) {
 		return
 	}
 	s.writtenBytes.Store(0)
-	s.sublevelCount.Store(db.countSublevels())
+	metrics := db.pebble.Metrics()
+	s.sublevelCount.Store(metrics.Levels[0].Sublevels)
+	s.memtableCount.Store(int32(metrics.MemTable.Count))
 	if now := time.Now().UnixNano(); now-s.sampledAt.Swap(now) < int64(loadWindow) {
 		s.loadingUntil.Store(now + int64(loadWindow))
 	}
@@ -65,19 +79,58 @@ func (db *DB) compact(ctx context.Context, start, end []byte) error {
 	return db.pebble.Compact(ctx, start, end, false)
 }
 
-// IsOnlyLoading reports that a bulk load is writing, and that no query reads.
-func (db *DB) IsOnlyLoading() bool { return db.scheduler.isOnlyLoading() }
+// RecordSpilledIntents reports a write of a group that has a large transaction. Its intents are most of what compactions would
+// rewrite, and are soon deleted, so it counts as a load even beside pages, unless those search the delta often.
+func (db *DB) RecordSpilledIntents() {
+	db.scheduler.spillingUntil.Store(time.Now().Add(loadWindow).UnixNano())
+	db.scheduler.pacing.RecordLargeWork()
+}
 
-func (s *scheduler) isOnlyLoading() bool {
-	return time.Now().UnixNano() < s.loadingUntil.Load() && !s.pacer.hasReadWithin(loadReadWindow)
+func (s *scheduler) isLoading() bool {
+	now := time.Now().UnixNano()
+	return now < s.loadingUntil.Load() && (now < s.spillingUntil.Load() && !s.deltaReads.isServing() || !s.pacing.GetStatus().IsPacing)
+}
+
+// awaitsMerges reports that no page needs a compaction of the last large transaction's versions, which merges will soon delete.
+func (s *scheduler) awaitsMerges() bool {
+	loadEndTime := min(s.loadingUntil.Load(), s.spillingUntil.Load())
+	return !s.hasSmallDisk && time.Now().UnixNano() < loadEndTime+int64(deferralTimeout) && !s.pacing.GetStatus().IsPacing
+}
+
+// resumeDeferral follows a restart. The compactions that the previous process deferred wait while the store catches up.
+func (s *scheduler) resumeDeferral() {
+	s.loadingUntil.Store(time.Now().UnixNano())
+	s.spillingUntil.Store(time.Now().UnixNano())
 }
 
 // getThrottleSublevels returns the L0 depth at which bulk writes wait.
 func (s *scheduler) getThrottleSublevels() int32 {
-	if s.isOnlyLoading() {
-		return loadThrottleSublevels
+	// A load that pauses must not wait for all the compactions that it has deferred.
+	if time.Now().UnixNano() < s.deferredAt.Load()+int64(deferralTimeout) && !s.hasPagesInDelta() {
+		return s.loadSublevels + loadSlackSublevels
 	}
 	return throttleSublevels
+}
+
+// HasPagesInDelta reports that pages search the delta often around a large write, so that the work which shrinks it makes them cheaper.
+func (db *DB) HasPagesInDelta() bool { return db.scheduler.hasPagesInDelta() }
+
+func (s *scheduler) hasPagesInDelta() bool {
+	return s.isLargeWriteBeingRead() && s.pacing.GetStatus().IsPacing
+}
+
+func (s *scheduler) isLargeWriteBeingRead() bool {
+	return s.deltaReads.isServing() && s.hasRecentLargeWrite()
+}
+
+func (s *scheduler) hasRecentLargeWrite() bool {
+	return time.Now().Add(-largeWriteTimeout).UnixNano() < s.spillingUntil.Load()
+}
+
+// isCompactionUrgent reports whether the depth of L0 blocks bulk writes, or costs pages more than a compaction does.
+func (s *scheduler) isCompactionUrgent() bool {
+	count := s.sublevelCount.Load()
+	return count >= urgentSublevels && (s.isLargeWriteBeingRead() || count >= s.getThrottleSublevels())
 }
 
 func (s *scheduler) Register(_ int, db pebble.DBForCompaction) {
@@ -92,7 +145,10 @@ func (s *scheduler) Unregister() {
 }
 
 func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
-	count, isDeferred := s.runningCount.Load(), s.isOnlyLoading() && s.sublevelCount.Load() < loadSublevels && s.manualCount.Load() == 0
+	count, isDeferred := s.runningCount.Load(), (s.isLoading() || s.awaitsMerges()) && s.sublevelCount.Load() < s.loadSublevels && s.manualCount.Load() == 0
+	if isDeferred {
+		s.deferredAt.Store(time.Now().UnixNano())
+	}
 	if isDeferred || s.hasLackedSpaceWithin(noSpaceDelay) || int(count) >= s.db.GetAllowedWithoutPermission() || !s.runningCount.CompareAndSwap(count, count+1) {
 		return false, nil
 	}

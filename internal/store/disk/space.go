@@ -64,18 +64,21 @@ func (db *DB) scaleToDisk(options *pebble.Options, usage diskspace.Usage) {
 	}
 	// A compaction must be due well before writers wait for it.
 	options.L0CompactionFileThreshold = int(level0FileCount * fileBytes / options.TargetFileSizes[0])
-	db.maxLevel0Bytes = 2 * level0FileCount * fileBytes
+	db.maxLevel0Bytes, db.scheduler.hasSmallDisk = 2*level0FileCount*fileBytes, true
 }
 
-// isBacklogged reports whether bulk writes should wait for compactions. Waiting for one that does not fit
+// isBacklogged reports whether bulk writes should wait for flushes or compactions. Waiting for one that does not fit
 // would block deletions.
 func (db *DB) isBacklogged(maxSublevelCount int32) bool {
 	if db.scheduler.hasLackedSpaceWithin(2 * noSpaceDelay) {
 		return false
 	}
 	metrics := db.pebble.Metrics()
+	if metrics.MemTable.Size > reservedMemtableCount*db.options.MemTableSize && db.HasPagesInDelta() {
+		return true
+	}
 	isLarge := db.maxLevel0Bytes > 0 && metrics.Levels[0].TablesSize > db.maxLevel0Bytes
-	return metrics.Levels[0].Sublevels >= maxSublevelCount || isLarge && (metrics.Compact.NumInProgress > 0 || db.IsOnlyLoading())
+	return metrics.Levels[0].Sublevels >= maxSublevelCount || isLarge && (metrics.Compact.NumInProgress > 0 || db.scheduler.isLoading())
 }
 
 // ReclaimSpace applies the tombstones to one table at a time, so that it needs little free space.
@@ -90,7 +93,7 @@ func (db *DB) ReclaimSpace(ctx context.Context) error {
 	// A table of the last level spans few keys, and takes along what lies above it.
 	for _, table := range levels[len(levels)-1] {
 		start, end := table.Smallest.UserKey, table.Largest.UserKey
-		if comparer.Compare(start, end) >= 0 || db.IsOnlyLoading() {
+		if comparer.Compare(start, end) >= 0 || db.scheduler.isLoading() {
 			continue
 		}
 		if err := db.compact(ctx, start, end); err != nil {
@@ -108,7 +111,10 @@ func (db *DB) EstimatePendingBytes() uint64 {
 }
 
 // EstimateSpaceBytes returns the approximate size of a space's files, or 0 if one is damaged.
-func (db *DB) EstimateSpaceBytes(space Space) uint64 {
-	size, _ := db.pebble.EstimateDiskUsage(space.appendRecordKey(nil, nil), Space{space.GroupID, space.Kind + 1}.appendRecordKey(nil, nil))
+func (db *DB) EstimateSpaceBytes(space Space) uint64 { return db.EstimateRecordBytes(space, nil) }
+
+// EstimateRecordBytes is EstimateSpaceBytes for the records from start on.
+func (db *DB) EstimateRecordBytes(space Space, start []byte) uint64 {
+	size, _ := db.pebble.EstimateDiskUsage(space.appendRecordKey(nil, start), Space{space.GroupID, space.Kind + 1}.appendRecordKey(nil, nil))
 	return size
 }

@@ -117,6 +117,10 @@ func (r *Replacement) receive(stream io.Reader) error {
 		if !isValidKey(key) || !bytes.HasPrefix(key, groupPrefix) {
 			return fmt.Errorf("stream has invalid key %x", key)
 		}
+		if isChunkKey(key) {
+			// The sender has learned of the upgrade first, and later deletions must cover this chunk.
+			r.db.EnableChunks()
+		}
 		if err := r.add(key, value); err != nil {
 			return err
 		}

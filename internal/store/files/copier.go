@@ -37,6 +37,8 @@ type Copier struct {
 	WaitForReplicaCopy func(ctx context.Context, byteCount int) error
 	// CheckSpace returns an error that wraps syscall.ENOSPC unless a file of byteCount bytes may be added.
 	CheckSpace func(byteCount int64) error
+	// RecordCopy, unless nil, follows each copy of a file, and must not wait.
+	RecordCopy func(checksum segment.Checksum, sourceAddresses []string)
 }
 
 // ParseChecksums converts the checksums of a message.
@@ -65,8 +67,8 @@ func (c *Copier) Fetch(ctx context.Context, request *storepb.FetchFilesRequest) 
 	var startedCount atomic.Int64
 	workers, ctx := errgroup.WithContext(ctx)
 	for workerIndex := range min(fetchConcurrency, len(checksums)) {
-		// Each worker prefers another source.
-		first := workerIndex % max(len(request.SourceAddresses), 1)
+		// Each worker prefers another source. The checksum varies the choice for requests with few files.
+		first := (workerIndex + int(checksums[0][0])) % max(len(request.SourceAddresses), 1)
 		sources := slices.Concat(request.SourceAddresses[first:], request.SourceAddresses[:first])
 		workers.Go(func() (err error) {
 			worker := fetcher{copier: c, sources: sources, isReplicaCopy: request.IsReplicaCopy, streams: map[string]*transport.Stream{}, failures: map[string]error{}}
@@ -120,6 +122,9 @@ func (f *fetcher) fetch(ctx context.Context, checksum segment.Checksum) (*File, 
 			file, err = f.fetchFrom(ctx, address, checksum, false)
 			if errors.Is(err, segment.ErrCorrupt) {
 				file, err = f.fetchFrom(ctx, address, checksum, true)
+			}
+			if err == nil && f.copier.RecordCopy != nil {
+				f.copier.RecordCopy(checksum, f.sources)
 			}
 			if err == nil || errors.Is(err, syscall.ENOSPC) {
 				return file, err

@@ -27,7 +27,7 @@ const (
 	segmentSuffix   = ".seg"
 	temporarySuffix = ".tmp"
 	// openConcurrency overlaps the device reads of the indexes at start-up.
-	openConcurrency = 16
+	openConcurrency = 32
 )
 
 var lastFileID atomic.Uint64
@@ -45,11 +45,16 @@ type Directory struct {
 	// mutex is never held during I/O.
 	mutex sync.Mutex
 	names map[segment.Checksum]*name
+	// These spare the periodic tasks a visit of every name, of which a terabyte has 250,000. wideNames has those with
+	// a widestValueBytes, and released those whose last reference has gone, as keys.
+	diskBytes int64
+	wideNames map[*name]bool
+	released  sync.Map
 }
 
 // Open opens or creates the directory at path, and every file in it. fileSystem is nil except in tests.
 func Open(fileSystem vfs.FS, path string) (*Directory, error) {
-	d := &Directory{fileSystem: cmp.Or(fileSystem, vfs.Default), testFS: fileSystem, path: path, names: map[segment.Checksum]*name{}}
+	d := &Directory{fileSystem: cmp.Or(fileSystem, vfs.Default), testFS: fileSystem, path: path, names: map[segment.Checksum]*name{}, wideNames: map[*name]bool{}}
 	if err := d.openHandle(); err != nil {
 		return nil, fmt.Errorf("open segment directory %s: %w", path, err)
 	}
@@ -85,25 +90,32 @@ func (d *Directory) openFiles() error {
 		return err
 	}
 	var openers errgroup.Group
-	openers.SetLimit(openConcurrency)
-	for _, fileName := range fileNames {
-		openers.Go(func() error {
-			if strings.HasSuffix(fileName, temporarySuffix) {
-				return d.fileSystem.Remove(d.fileSystem.PathJoin(d.path, fileName))
+	for part := range slices.Chunk(fileNames, len(fileNames)/openConcurrency+1) {
+		openers.Go(func() (err error) {
+			for _, fileName := range part {
+				err = errors.Join(err, d.loadFile(fileName, markers))
 			}
-			text, isSegment := strings.CutSuffix(fileName, segmentSuffix)
-			if checksum, err := segment.ParseChecksum(text); isSegment && err == nil {
-				file := d.openFile(checksum)
-				d.verifyIdentity(file, markers)
-				d.StartGrace(d.add(file))
-				file.Release()
-			}
-			return nil
+			return err
 		})
 	}
 	err = openers.Wait()
 	d.removeStaleMarkers(markers)
 	return err
+}
+
+// loadFile opens a segment file that an earlier process has left, and removes a temporary one.
+func (d *Directory) loadFile(fileName string, markers map[string]bool) error {
+	if strings.HasSuffix(fileName, temporarySuffix) {
+		return d.fileSystem.Remove(d.fileSystem.PathJoin(d.path, fileName))
+	}
+	text, isSegment := strings.CutSuffix(fileName, segmentSuffix)
+	if checksum, err := segment.ParseChecksum(text); isSegment && err == nil {
+		file := d.openFile(checksum)
+		d.verifyIdentity(file, markers)
+		d.StartGrace(d.add(file))
+		file.Release()
+	}
+	return nil
 }
 
 func (d *Directory) getPath(checksum segment.Checksum) string {
@@ -136,6 +148,7 @@ func (d *Directory) readIndex(file *File) error {
 		return errors.Join(err, opened.Close())
 	}
 	file.Index, file.Device = index, opened
+	file.widestValueBytes = index.EstimateWidestValue()
 	return nil
 }
 
@@ -147,7 +160,15 @@ func (d *Directory) add(file *File) *File {
 }
 
 func (d *Directory) addLocked(file *File) *File {
-	file.name = cmp.Or(d.names[file.Checksum], &name{})
+	if file.name = d.names[file.Checksum]; file.name == nil {
+		file.name = &name{directory: d}
+	} else {
+		d.diskBytes -= file.name.getCurrent().size
+	}
+	d.diskBytes += file.size
+	if file.widestValueBytes > 0 {
+		d.wideNames[file.name] = true
+	}
 	file.name.files = append(file.name.files, file)
 	d.names[file.Checksum] = file.name
 	file.Retain()
@@ -227,13 +248,25 @@ func (d *Directory) RemoveUnreferenced(now time.Time) error {
 	defer d.renameMutex.Unlock()
 	var removed []*name
 	d.mutex.Lock()
-	for checksum, candidate := range d.names {
-		if candidate.referenceCount.Load() == 0 && !now.Before(candidate.retainUntil) {
-			delete(d.names, checksum)
+	var expiring []*name
+	for key := range d.released.Range {
+		// The deletion precedes the check, so that no concurrent release is missed.
+		d.released.Delete(key)
+		switch candidate := key.(*name); {
+		case candidate.referenceCount.Load() > 0 || d.names[candidate.getCurrent().Checksum] != candidate:
+		case now.Before(candidate.retainUntil):
+			expiring = append(expiring, candidate)
+		default:
+			delete(d.names, candidate.getCurrent().Checksum)
+			delete(d.wideNames, candidate)
+			d.diskBytes -= candidate.getCurrent().size
 			removed = append(removed, candidate)
 		}
 	}
 	d.mutex.Unlock()
+	for _, candidate := range expiring {
+		d.released.Store(candidate, true)
+	}
 	if len(removed) == 0 {
 		return nil
 	}
@@ -265,7 +298,26 @@ type Usage struct {
 	ExpiringCount int
 }
 
-// GetUsage returns the totals over all files.
+// GetDiskBytes returns the size of all files.
+func (d *Directory) GetDiskBytes() int64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.diskBytes
+}
+
+// GetWidestValueBytes returns the highest segment.Index.EstimateWidestValue of the files that have a reference.
+func (d *Directory) GetWidestValueBytes() (valueBytes int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for named := range d.wideNames {
+		if named.referenceCount.Load() > 0 {
+			valueBytes = max(valueBytes, named.getCurrent().widestValueBytes)
+		}
+	}
+	return valueBytes
+}
+
+// GetUsage visits every file.
 func (d *Directory) GetUsage() (usage Usage) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

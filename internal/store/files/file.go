@@ -20,18 +20,21 @@ type File struct {
 	Index  *segment.Index
 	Device *device.File
 
-	name      *name
-	size      int64
-	openError error
-	damage    atomic.Pointer[error]
+	name             *name
+	size             int64
+	widestValueBytes int
+	openError        error
+	damage           atomic.Pointer[error]
 }
 
 // name is a checksum in the directory. References belong to it, so that they outlast a repair.
 type name struct {
-	referenceCount atomic.Int64
+	// Counts are apart from the File, which all cores read.
+	referenceCount, cachedRecordCount atomic.Int64
 	// The last of files is current, and the others are damaged. Directory.mutex guards both fields.
 	files       []*File
 	retainUntil time.Time
+	directory   *Directory
 }
 
 func (n *name) getCurrent() *File { return n.files[len(n.files)-1] }
@@ -49,12 +52,21 @@ func (f *File) Prefetch() {
 	prefetch.Value(f.name)
 }
 
+// CountCachedRecord notes that the row cache has taken a record from the file.
+func (f *File) CountCachedRecord() { f.name.cachedRecordCount.Add(1) }
+
+// GetCachedRecordBound returns the number of calls of CountCachedRecord. Evictions do not lower it.
+func (f *File) GetCachedRecordBound() int { return int(f.name.cachedRecordCount.Load()) }
+
 // Retain adds a reference. The caller must hold one.
 func (f *File) Retain() { f.name.referenceCount.Add(1) }
 
 // Release gives up a reference.
 func (f *File) Release() {
-	if f.name.referenceCount.Add(-1) < 0 {
+	switch count := f.name.referenceCount.Add(-1); {
+	case count == 0:
+		f.name.directory.released.Store(f.name, true)
+	case count < 0:
 		panic(fmt.Sprintf("segment file %v was released more often than it was acquired", f.Checksum))
 	}
 }
@@ -70,10 +82,16 @@ func ReleaseAll(files []*File) {
 
 // ReportDamage records that a read of the file failed with err. Its other pages stay readable.
 func (f *File) ReportDamage(err error) {
+	hasSeenDamage.Store(true)
 	if f.damage.CompareAndSwap(nil, new(fmt.Errorf("file %v%s is damaged: %w", f.Checksum, segmentSuffix, err))) {
 		slog.Error("a segment file is damaged", "file", f.Checksum.String(), "error", err)
 	}
 }
+
+var hasSeenDamage atomic.Bool
+
+// HasSeenDamage is false if GetDamage is nil for every File of the process.
+func HasSeenDamage() bool { return hasSeenDamage.Load() }
 
 // GetDamage returns the first error that was reported, or nil.
 func (f *File) GetDamage() error {

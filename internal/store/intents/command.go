@@ -17,8 +17,14 @@ type Versions interface {
 	// FindNewest returns the timestamp of the newest version of a key of the prepare, or 0, and whether
 	// that version is live. The keys of one prepare ascend.
 	FindNewest(write storepb.Write) (timestamp uint64, exists bool)
+	// ReadNewest returns a copy of the newest value of key, or nil. settledValue, unless empty, is its value in the files.
+	ReadNewest(key, settledValue []byte) (value []byte, timestamp uint64)
+	// WasDeletedAfter reports whether a commit above timestamp has deleted key, even if it exists again.
+	WasDeletedAfter(key []byte, timestamp uint64) bool
 	// PutVersion stores a committed write.
 	PutVersion(write storepb.Write, timestamp uint64)
+	// RecordEarlierWrite reports, newest first, the writes that the last PutVersion has superseded and that get no call of their own.
+	RecordEarlierWrite(kind storepb.WriteKind, timestamp uint64)
 }
 
 // Command applies one log entry at a time to a table. For each entry the caller:
@@ -40,6 +46,7 @@ type Command struct {
 	added    []addition
 	spilled  *storepb.SpilledTransaction
 	resolved []removal
+	folded   []*escrowRow
 }
 
 // addition is a new prepare, with the views of its writes.
@@ -77,6 +84,7 @@ func (c *Command) WriteCheckpoint() {
 		c.storePrepare(added.prepare)
 	}
 	c.table.unstored = truncate(c.table.unstored)
+	c.storeEscrowRows()
 }
 
 func (c *Command) storePrepare(stored *prepare) {
@@ -92,6 +100,7 @@ func (c *Command) discardPrepare(removed *prepare) {
 		c.deletePrepareRecord(spacePrepares, removed.request, removed.logIndex)
 	}
 	removed.isRemoved = true
+	c.discardEscrowUpdates(removed)
 }
 
 // Publish makes the entry's changes in memory, except that resolved intents stay.
@@ -100,12 +109,14 @@ func (c *Command) Publish() {
 	// A transaction that ended before any checkpoint must not keep its intents reachable.
 	if c.undone != nil || len(c.resolved) > 0 {
 		table.unstored = slices.DeleteFunc(table.unstored, func(p *prepare) bool { return p.isRemoved })
-	}
-	if undone := c.undone; undone != nil {
-		table.removePrepares(undone.owner, undone.start, undone.end, undone.spilled)
+		table.escrow.changed = slices.DeleteFunc(table.escrow.changed, func(row *escrowRow) bool { return row.updateCount == 0 && !row.isStored })
 	}
 	for _, added := range c.added {
 		table.addPrepare(added.prepare, added.writes)
+	}
+	// The lock table must see no gap between an undone write and the lock that replaces it.
+	if undone := c.undone; undone != nil {
+		table.removePrepares(undone.owner, undone.start, undone.end, undone.spilled)
 	}
 	if c.spilled != nil {
 		table.setSpilled(c.spilled)
@@ -114,11 +125,17 @@ func (c *Command) Publish() {
 
 // End removes the resolved intents. Until then they duplicate the new versions.
 func (c *Command) End() {
+	c.publishFolds()
 	for _, resolved := range c.resolved {
 		c.table.removePrepares(resolved.owner, resolved.start, resolved.end, resolved.spilled)
 	}
-	if !c.table.HasSpilled() {
+	if !c.table.HasSpilled() && !c.table.spilledKeys.isEmpty() {
+		c.table.mutex.Lock()
 		c.table.spilledKeys.reset(c.table.memory)
+		c.table.mutex.Unlock()
+	}
+	if !c.table.HasLargePrepares() {
+		c.table.widestPrepareBytes = 0
 	}
 	c.undone, c.spilled = nil, nil
 	c.added, c.resolved = truncate(c.added), truncate(c.resolved)
@@ -138,10 +155,19 @@ func (c *Command) putMessage(kind byte, name []byte, message proto.Message) {
 
 func (c *Command) putPrepareRecord(kind byte, request *storepb.PrepareRequest, logIndex uint64) {
 	c.name = appendPrepareName(c.name[:0], request.Transaction.Id, logIndex)
-	c.putMessage(kind, c.name, request)
+	if len(request.Writes) <= disk.MaxUnchunkedBytes {
+		c.putMessage(kind, c.name, request)
+		return
+	}
+	c.record = storepb.AppendPrepareHeader(c.record[:0], request)
+	c.batch.PutWideRecord(c.table.getSpace(kind), c.name, c.record, request.Writes)
 }
 
 func (c *Command) deletePrepareRecord(kind byte, request *storepb.PrepareRequest, logIndex uint64) {
 	c.name = appendPrepareName(c.name[:0], request.Transaction.Id, logIndex)
-	c.batch.DeleteRecord(c.table.getSpace(kind), c.name)
+	if len(request.Writes) <= disk.MaxUnchunkedBytes {
+		c.batch.DeleteRecord(c.table.getSpace(kind), c.name)
+		return
+	}
+	c.batch.DeleteWideRecord(c.table.getSpace(kind), c.name, proto.Size(request))
 }

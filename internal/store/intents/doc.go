@@ -11,7 +11,7 @@
 // Every intent holds its key in a lock mode. All writes of a key have one owner, since any two
 // conflict, but several transactions can lock it. Each intent has its prepare's sequence number, by
 // which a savepoint or a restarted statement undoes it. Nothing waits here: a blocked prepare is
-// refused, and its gateway joins a queue in meta.
+// refused, and its gateway joins a queue in the leader's lock table.
 //
 // The outcome of every command is a function of the log alone.
 package intents

@@ -12,10 +12,14 @@ import (
 
 // The kinds of the spaces of this package. docs/internals/storage.md describes their contents.
 const (
+	// spaceEscrowRows has key -> timestamp and value of the newest version, while the key has escrow updates.
+	spaceEscrowRows = 'b'
 	// spaceFences has transaction ID -> snapshot, sequence.
 	spaceFences = 'f'
 	// spaceSpilledIntents is versioned by sequence: key -> transaction ID, write kind, value.
 	spaceSpilledIntents = 'i'
+	// spaceLoggedLocks has transaction ID -> LoggedLocks.
+	spaceLoggedLocks = 'k'
 	// spaceSpilledLocks is versioned by log index: key -> transaction ID, write kind, sequence.
 	spaceSpilledLocks = 'l'
 	// spacePrepares has the intents that are in memory: transaction ID, log index -> PrepareRequest.
@@ -78,17 +82,23 @@ func decodePrepareRecord(record []byte) (*storepb.PrepareRequest, []storepb.Writ
 func (t *Table) Load(cursor *disk.Cursor, newestTimestamp uint64) error {
 	t.recent = recentWrites{newest: newestTimestamp, floor: newestTimestamp}
 	t.loadFences(cursor)
-	err := errors.Join(t.loadPrepares(cursor), t.loadSpilledTransactions(cursor))
+	t.loadEscrowRows(cursor)
+	err := errors.Join(t.loadPrepares(cursor), t.loadLoggedLocks(cursor), t.loadSpilledTransactions(cursor))
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	t.spilledKeys = spilledKeys{isIncomplete: t.HasSpilled()}
 	return err
 }
 
 func (t *Table) loadPrepares(cursor *disk.Cursor) (err error) {
 	cursor.ScanRecords(t.getSpace(spacePrepares), nil, nil, func(name, value []byte) bool {
-		loaded := &prepare{logIndex: getLogIndex(name), isStored: true}
-		var writes []storepb.Write
-		loaded.request, writes, err = decodePrepareRecord(value)
+		var loaded *prepare
+		request, writes, decodingError := decodePrepareRecord(value)
+		if err = decodingError; err == nil {
+			loaded, err = t.newPrepare(request, getLogIndex(name))
+		}
 		if err == nil {
+			loaded.isStored = true
 			t.addPrepare(loaded, writes)
 		}
 		return err == nil

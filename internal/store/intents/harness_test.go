@@ -1,6 +1,7 @@
 package intents
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -81,6 +82,19 @@ func (g *testGroup) FindNewest(write storepb.Write) (timestamp uint64, exists bo
 	return version.Timestamp, version.Value != nil && storepb.WriteKind(version.Value[0]).HasValue()
 }
 
+func (g *testGroup) ReadNewest(key, _ []byte) (value []byte, timestamp uint64) {
+	version := g.GetCursor().GetVersion(testVersionSpace, key, disk.MaxTimestamp)
+	return bytes.Clone(version.Value[1:]), version.Timestamp
+}
+
+func (g *testGroup) WasDeletedAfter(key []byte, timestamp uint64) (wasDeleted bool) {
+	g.GetCursor().ScanKeyVersions(testVersionSpace, key, disk.MaxTimestamp, func(version disk.Version) {
+		kind := storepb.WriteKind(version.Value[0])
+		wasDeleted = wasDeleted || version.Timestamp > timestamp && (kind == storepb.Delete || kind == storepb.Reinsert)
+	})
+	return wasDeleted
+}
+
 func (g *testGroup) PutVersion(write storepb.Write, timestamp uint64) {
 	g.batch.PutVersion(testVersionSpace, write.Key, timestamp, []byte{byte(write.Kind)}, write.Value)
 	g.newestTimestamp = max(g.newestTimestamp, timestamp)
@@ -146,3 +160,5 @@ func buildKey(indexID uint32, value int) []byte {
 func newPut(key []byte, value string) storepb.Write {
 	return storepb.Write{Kind: storepb.Put, Key: key, Value: []byte(value)}
 }
+
+func (*testGroup) RecordEarlierWrite(storepb.WriteKind, uint64) {}

@@ -48,30 +48,38 @@ func (c *Command) findHeldKeys(request *storepb.PrepareRequest, writes []storepb
 			}
 			return
 		}
-		held.ownMode = max(held.ownMode, mode)
+		held.ownMode = held.ownMode.Combine(mode)
 		held.isHeldEarlier = held.isHeldEarlier || found.sequence < request.Sequence
 		if !isInLockSpace(found.Kind) && found.sequence > held.ownSequence {
 			held.ownKind, held.ownSequence = found.Kind, found.sequence
 		}
 	}
-	c.findIntents(writes, visit)
+	var ownID uint64
+	if isVersion4(request) && request.SkipLocked == nil && !request.ChecksDeletions {
+		ownID = request.Transaction.Id
+	}
+	c.findIntents(writes, ownID, visit)
 	return keys
 }
 
 // findIntents visits all locks and at least the newest write on the keys of writes, each with its write's index.
-func (c *Command) findIntents(writes []storepb.Write, visit func(writeIndex int, found intent)) {
+// ownID is 0, or the argument of findSpilled.
+func (c *Command) findIntents(writes []storepb.Write, ownID uint64, visit func(writeIndex int, found intent)) {
 	c.table.findInTrees(writes, visit)
 	c.table.findInRuns(writes, visit)
-	c.findSpilled(writes, visit)
+	c.findSpilled(writes, ownID, visit)
 }
 
 func (t *Table) findInTrees(writes []storepb.Write, visit func(writeIndex int, found intent)) {
 	for index := 0; index < len(writes) && t.writes.Len()+t.locks.Len() > 0; index++ {
+		if !t.keyCounts.mayContain(writes[index].Key) {
+			continue
+		}
 		t.probe.Key = writes[index].Key
-		if found, isFound := t.writes.Get(&t.probe); isFound {
+		if found := t.writes.findNewest(&t.probe); found != nil {
 			visit(index, *found)
 		}
-		for found, _ := t.locks.Get(&t.probe); found != nil; found = found.previous {
+		for found := t.locks.findNewest(&t.probe); found != nil; found = found.previous {
 			visit(index, *found)
 		}
 	}
@@ -101,11 +109,16 @@ func sortHolders(holders []*storepb.LockHolder) []*storepb.LockHolder {
 	slices.SortFunc(holders, func(a, b *storepb.LockHolder) int {
 		return cmp.Or(cmp.Compare(a.Transaction.Id, b.Transaction.Id), cmp.Compare(a.Sequence, b.Sequence))
 	})
-	return slices.CompactFunc(holders, func(a, b *storepb.LockHolder) bool { return a.Transaction == b.Transaction })
+	return slices.CompactFunc(holders, func(a, b *storepb.LockHolder) bool { return a.Transaction.Id == b.Transaction.Id })
 }
 
 // addHolders adds the intents that block write to refusal, which is nil before the first blocked write.
 func (c *Command) addHolders(refusal *storepb.Outcome, write storepb.Write, holders []*storepb.LockHolder) *storepb.Outcome {
+	return AddHolders(refusal, write, holders, c.logIndex)
+}
+
+// AddHolders is addHolders outside a command. rotation selects the holders that are reported, if there are too many.
+func AddHolders(refusal *storepb.Outcome, write storepb.Write, holders []*storepb.LockHolder, rotation uint64) *storepb.Outcome {
 	holders = sortHolders(holders)
 	for _, holder := range holders {
 		refusal = AddBlocker(refusal, holder.Transaction)
@@ -113,7 +126,7 @@ func (c *Command) addHolders(refusal *storepb.Outcome, write storepb.Write, hold
 	if refusal.Key == nil {
 		refusal.Key, refusal.RequestedMode = bytes.Clone(write.Key), write.Kind.GetLockMode()
 		// A waiter repeats its request every second, and so reports each of more holders to the search for deadlocks in time.
-		start := int(c.logIndex * maxHolders % uint64(len(holders)))
+		start := int(rotation * maxHolders % uint64(len(holders)))
 		refusal.Holders = holders
 		if len(holders) > maxHolders {
 			refusal.Holders = slices.Concat(holders[start:], holders[:start])[:maxHolders]
@@ -150,7 +163,7 @@ func (c *Command) ListDeleters(writes []storepb.Write, timestamp uint64) (delete
 // findNewestWrites returns, for each of writes, the newest intent on its key that is not a lock, or the zero value.
 func (c *Command) findNewestWrites(writes []storepb.Write) []intent {
 	newest := make([]intent, len(writes))
-	c.findIntents(writes, func(index int, found intent) {
+	c.findIntents(writes, 0, func(index int, found intent) {
 		if !found.Kind.IsLock() && found.sequence > newest[index].sequence {
 			newest[index] = found
 		}

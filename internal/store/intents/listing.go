@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/store/disk"
 )
 
@@ -59,7 +60,7 @@ func (t *Table) ListValuesInMemory(span *storepb.Span) (writes []storepb.Write) 
 
 // ScanSpilledValues visits the keys in span whose newest spilled intent has a value, until visit returns false.
 func (t *Table) ScanSpilledValues(cursor *disk.Cursor, span *storepb.Span, visit func(key []byte, valueBytes int) bool) {
-	cursor.Scan(t.getSpace(spaceSpilledIntents), span.Start, span.End, disk.MaxTimestamp, false, func(version disk.Version) bool {
+	cursor.ScanBounded(t.getSpace(spaceSpilledIntents), span.Start, span.End, disk.MaxTimestamp, false, func(version disk.Version) bool {
 		_, write := decodeSpilledIntent(version)
 		return !write.Kind.HasValue() || visit(write.Key, len(write.Value))
 	})
@@ -95,4 +96,41 @@ func (t *Table) findSpilledOwners(owners map[uint64]*Transaction, kind byte, spa
 			return keyLimit > 0
 		})
 	}
+}
+
+// PendingWrites describes where and when a transaction can still write versions.
+type PendingWrites struct {
+	// Snapshot is below their timestamp.
+	Snapshot uint64
+	// resolving is the record of a resolution in key order, which admits no further intents, or nil.
+	resolving *storepb.SpilledTransaction
+}
+
+// IsBounded reports whether MayOverlap can be false.
+func (p PendingWrites) IsBounded() bool { return p.resolving != nil }
+
+// MayOverlap is false only if the transaction will write no version in [start, end). A nil end is no bound.
+func (p PendingWrites) MayOverlap(start, end []byte) bool {
+	if !p.IsBounded() {
+		return true
+	}
+	isBelowEnd := func(key []byte) bool { return end == nil || bytes.Compare(key, end) < 0 }
+	return isBelowEnd(p.resolving.ResolveKey) && slices.ContainsFunc(p.resolving.IndexIds, func(indexID uint32) bool {
+		indexStart := encoding.AppendIndexID(nil, indexID)
+		return isBelowEnd(indexStart) && (bytes.Compare(start, indexStart) < 0 || bytes.HasPrefix(start, indexStart))
+	})
+}
+
+// ListPendingWrites has an element for each transaction with intents.
+func (t *Table) ListPendingWrites() (pending []PendingWrites) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for _, owner := range t.transactions {
+		writes := PendingWrites{Snapshot: owner.Record.Snapshot}
+		if len(owner.prepares) == 0 && len(owner.spilled.GetResolveKey()) > 0 {
+			writes.resolving = owner.spilled
+		}
+		pending = append(pending, writes)
+	}
+	return pending
 }

@@ -30,6 +30,8 @@ type lockModel struct {
 	// lateRequests were fenced, and may arrive again at any time.
 	lateRequests []*storepb.PrepareRequest
 	codeCounts   map[storepb.Code]int
+	// checkedTerm is 0 for the requests of cluster version 3.
+	checkedTerm uint64
 }
 
 type modelIntent struct {
@@ -44,12 +46,12 @@ type modelTransaction struct {
 }
 
 func TestLocksAndUndoMatchModel(t *testing.T) {
-	for seed := range uint64(9) {
+	for seed := range uint64(18) {
 		limits := DefaultLimits
 		limits.TransactionBytes, limits.CommandKeys = []int{1 << 20, 600, 0}[seed%3], 5
 		m := &lockModel{
 			t: t, random: rand.New(rand.NewPCG(seed, 0)), group: newTestGroup(t, limits), timestamp: 1,
-			versions: map[string]modelIntent{}, codeCounts: map[storepb.Code]int{},
+			versions: map[string]modelIntent{}, codeCounts: map[storepb.Code]int{}, checkedTerm: min(seed/9, 1),
 		}
 		for range 1500 {
 			m.runStep()
@@ -127,7 +129,7 @@ func (m *lockModel) isBlocked(x *modelTransaction, write storepb.Write) bool {
 }
 
 // predictOutcome returns the code of a prepare that locks on a conflict, and the intents that it adds.
-func (m *lockModel) predictOutcome(x *modelTransaction, writes []storepb.Write, readTimestamp uint64) (storepb.Code, []storepb.Write) {
+func (m *lockModel) predictOutcome(x *modelTransaction, writes []storepb.Write, request *storepb.PrepareRequest) (storepb.Code, []storepb.Write) {
 	code := storepb.Code_CODE_OK
 	var added, locks []storepb.Write
 	for _, write := range writes {
@@ -137,12 +139,14 @@ func (m *lockModel) predictOutcome(x *modelTransaction, writes []storepb.Write, 
 		version := m.versions[string(write.Key)]
 		exists := version.number != 0 && version.Kind.HasValue()
 		isHeld := slices.ContainsFunc(x.intents, func(held modelIntent) bool { return string(held.Key) == string(write.Key) })
-		isConflict := version.number > readTimestamp && (write.Kind != storepb.LockKeyShare || !exists || !isHeld)
+		isConflict := version.number > request.ReadTimestamp && (write.Kind != storepb.LockKeyShare || !exists || !isHeld)
 		own, isOwn := x.findWrite(write.Key, x.sequence)
 		if isOwn {
 			exists, isConflict = own.Kind.HasValue(), false
 		}
-		if isConflict {
+		if isConflict && request.LocksOnlyConflicts {
+			write = storepb.Write{Kind: write.Kind.GetLockMode().GetLockKind(), Key: write.Key}
+		} else if isConflict {
 			code = storepb.Code_CODE_CONFLICT
 		} else if exists && write.Kind == storepb.Insert && code == storepb.Code_CODE_OK {
 			code = storepb.Code_CODE_DUPLICATE_KEY
@@ -165,7 +169,8 @@ func (m *lockModel) prepare(x *modelTransaction) {
 	request.Transaction, request.LocksOnConflict = x.record, true
 	request.MustSpill = m.random.IntN(20) == 0
 	request.ReadTimestamp = max(x.record.Snapshot, m.timestamp-m.random.Uint64N(min(m.timestamp, 4)))
-	expected, added := m.predictOutcome(x, writes, request.ReadTimestamp)
+	request.CheckedTerm, request.LocksOnlyConflicts = m.checkedTerm, m.checkedTerm != 0 && m.random.IntN(2) == 0
+	expected, added := m.predictOutcome(x, writes, request)
 	m.codeCounts[expected]++
 	require.Equal(m.t, expected, m.group.applyPrepare(request).GetCode())
 	for _, write := range added {

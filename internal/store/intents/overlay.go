@@ -8,6 +8,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/readwire"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/escrow"
 	"ordex.invalid/ordex.git/internal/store/disk"
 )
 
@@ -21,6 +22,8 @@ const (
 type VisibleWrite struct {
 	storepb.Write
 	sequence uint32
+	// ownUpdate stands for the value until ApplyOwnUpdates.
+	ownUpdate *escrow.Update
 }
 
 // Viewer points to the read request that is being executed, and so to the group of its current item.
@@ -42,18 +45,26 @@ type Overlay struct {
 	Code readwire.Code
 	// Undecided are the transactions that need a status at the request's timestamp. Reset keeps them.
 	Undecided []*Transaction
+	// SkippedFields, which the caller sets, is a segment.FieldMask of the fields that may lack escrow updates.
+	SkippedFields uint64
+	// NeedsVersions reports that ApplyOwnUpdates must follow.
+	NeedsVersions bool
+	// MayOverlapSpilled reports that the last CollectFromMemory could not rule out spilled intents, visible or not.
+	MayOverlapSpilled bool
 
 	keyLimit      int
 	isPoint       bool
 	spilledOwners []*Transaction
 	pointEnd      []byte
 	pivots        pivots
+	escrowPivots  [2]escrowRow
+	escrowUpdates []orderedUpdate
 }
 
 // Reset makes the overlay an empty one of item.
 func (o *Overlay) Reset(item *readwire.Item) {
 	o.Start, o.End = item.Start, item.End
-	o.IsClipped, o.Code = false, readwire.Complete
+	o.IsClipped, o.NeedsVersions, o.Code = false, false, readwire.Complete
 	o.Writes = truncate(o.Writes)
 }
 
@@ -93,6 +104,7 @@ func (o *Overlay) CollectFromMemory(table *Table, keyLimit int) (needsDisk bool)
 	}
 	table.mutex.RLock()
 	o.scanMemoryLocked(table)
+	o.scanEscrowRowsLocked(table)
 	o.spilledOwners = o.listSpilledOwnersLocked(table)
 	table.mutex.RUnlock()
 	o.sortWrites()
@@ -126,16 +138,17 @@ func (o *Overlay) scanMemoryLocked(table *Table) {
 		}
 		for found := &newest; found != nil; found = found.previous {
 			if !found.Kind.IsLock() && o.isVisible(found.owner, found.sequence) {
-				o.Writes = append(o.Writes, VisibleWrite{found.Write, found.sequence})
+				o.Writes = append(o.Writes, VisibleWrite{Write: found.Write, sequence: found.sequence})
 				break
 			}
 		}
 		return true
 	}
 	table.writes.scan(&o.pivots, o.Start, o.End, o.Header.Reverse, visit)
+	startHead, endHead := getKeyHead(o.Start), getKeyHead(o.End)
 	for _, run := range table.runs {
 		keyCount = 0
-		if o.mayBeVisible(run.owner) {
+		if run.mayOverlap(startHead, endHead) && o.mayBeVisible(run.owner) {
 			run.scan(o.Start, o.End, o.Header.Reverse, visit)
 		}
 	}
@@ -143,11 +156,15 @@ func (o *Overlay) scanMemoryLocked(table *Table) {
 
 // listSpilledOwnersLocked returns the transactions whose spilled intents the item may see.
 func (o *Overlay) listSpilledOwnersLocked(table *Table) []*Transaction {
-	if !table.HasSpilled() {
+	o.MayOverlapSpilled = table.HasSpilled() && table.spilledKeys.mayOverlap(o.Start, o.End, o.isPoint)
+	if !o.MayOverlapSpilled {
 		return nil
 	}
 	owners := table.listSpilledOwnersLocked(encoding.GetIndexID(o.Start))
-	return slices.DeleteFunc(owners, func(owner *Transaction) bool { return !o.mayBeVisible(owner) })
+	return slices.DeleteFunc(owners, func(owner *Transaction) bool {
+		// The intents below ResolveKey are published as versions.
+		return bytes.Compare(o.End, owner.spilled.ResolveKey) <= 0 || !o.mayBeVisible(owner)
+	})
 }
 
 // CollectFromDisk adds the spilled intents. versions is the space of the group's committed versions. The view of
@@ -176,12 +193,12 @@ func (o *Overlay) CollectFromDisk(table *Table, cursor *disk.Cursor, versions di
 			return ownerID != o.Header.TransactionID
 		}
 		write.Key, write.Value = bytes.Clone(write.Key), bytes.Clone(write.Value)
-		o.Writes = append(o.Writes, VisibleWrite{write, uint32(version.Timestamp)})
+		o.Writes = append(o.Writes, VisibleWrite{Write: write, sequence: uint32(version.Timestamp)})
 		byteCount += len(write.Key) + len(write.Value)
 		return true
 	}
 	var revisitedKeys [][]byte
-	cursor.Scan(space, o.Start, o.End, disk.MaxTimestamp, o.Header.Reverse, func(version disk.Version) bool {
+	cursor.ScanBounded(space, o.Start, o.End, disk.MaxTimestamp, o.Header.Reverse, func(version disk.Version) bool {
 		keyCount++
 		if !o.continueOrClip(version.Key, keyCount, byteCount) {
 			return false
@@ -190,7 +207,7 @@ func (o *Overlay) CollectFromDisk(table *Table, cursor *disk.Cursor, versions di
 			revisitedKeys = append(revisitedKeys, bytes.Clone(version.Key))
 			byteCount += len(version.Value)
 		}
-		return true
+		return !o.isPoint
 	})
 	for _, key := range revisitedKeys {
 		if version := cursor.GetBoundedVersion(space, key, uint64(o.Header.Sequence)); version.Value != nil {

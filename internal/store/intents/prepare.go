@@ -53,23 +53,43 @@ func (c *Command) Prepare(request *storepb.PrepareRequest, writes []storepb.Writ
 		check = c.checkDeletions
 	}
 	accepted, outcome := check(request, writes)
-	if len(accepted) == 0 {
+	if outcome != nil {
+		request.EscrowUpdates = nil
+	} else if err := c.admitEscrowUpdates(request, owner); err != nil {
+		return &storepb.Outcome{Code: storepb.Code_CODE_INVALID, Message: err.Error()}
+	}
+	if len(accepted)+len(request.EscrowUpdates) == 0 {
 		return outcome
 	}
 	repackWrites(request, accepted)
 	if len(accepted) <= MaxSmallWrites && len(table.runs) == 0 && request.Transaction.Snapshot >= table.recent.newest {
 		table.recent.releaseFilters()
 	}
-	if request.MustSpill || c.mustSpill(owner, getMemoryBytes(request, len(accepted))) {
-		c.spill(owner, request, accepted)
-	} else {
-		c.added = append(c.added, addition{&prepare{request: request, logIndex: c.logIndex}, accepted})
+	if len(accepted) == 0 || !request.MustSpill && !c.mustSpill(owner, getMemoryBytes(request, len(accepted))) {
+		c.addToMemory(request, accepted)
+		return outcome
 	}
+	if len(request.EscrowUpdates) > 0 {
+		c.addToMemory(&storepb.PrepareRequest{Transaction: request.Transaction, Sequence: request.Sequence, EscrowUpdates: request.EscrowUpdates}, nil)
+		request.EscrowUpdates = nil
+	}
+	if count := len(outcome.GetConflictingKeys()); count > 0 && count <= MaxSmallWrites && c.table.memoryBytes < 2*c.limits.GroupBytes {
+		accepted = c.keepLocksInMemory(request, accepted)
+	}
+	c.spill(owner, request, accepted)
 	return outcome
+}
+
+func (c *Command) addToMemory(request *storepb.PrepareRequest, writes []storepb.Write) {
+	added, err := c.table.newPrepare(request, c.logIndex)
+	c.added, c.err = append(c.added, addition{added, writes}), errors.Join(c.err, err)
 }
 
 // isVersion1 reports whether the first release logged request.
 func isVersion1(request *storepb.PrepareRequest) bool { return request.ReadTimestamp == 0 }
+
+// isVersion4 reports whether request was logged at cluster version 4 or later.
+func isVersion4(request *storepb.PrepareRequest) bool { return request.CheckedTerm != 0 }
 
 // repackWrites makes request hold only writes, which are views into it and remain so. No write has
 // grown, so each overwrites only bytes that were already copied.
@@ -92,6 +112,7 @@ func (c *Command) checkWrites(request *storepb.PrepareRequest, writes []storepb.
 	heldKeys := c.findHeldKeys(request, writes)
 	accepted := writes[:0]
 	var blocked, conflict, duplicate *storepb.Outcome
+	var conflictingKeys [][]byte
 	held := &heldKey{}
 	for index, write := range writes {
 		if heldKeys != nil {
@@ -104,6 +125,7 @@ func (c *Command) checkWrites(request *storepb.PrepareRequest, writes []storepb.
 		// A blocker that has only locked the key cannot remove a duplicate.
 		if len(held.blockers) == 0 || request.ReportsLockedDuplicates && write.Kind == storepb.Insert && !held.hasBlockingWrite {
 			isConflict, exists = c.checkVersion(request, write, held)
+			isConflict = isConflict && !c.hasIgnoredOwnWrite(request, write)
 		}
 		isDuplicate := exists && write.Kind == storepb.Insert
 		if len(held.blockers) > 0 && !isDuplicate {
@@ -111,6 +133,8 @@ func (c *Command) checkWrites(request *storepb.PrepareRequest, writes []storepb.
 			continue
 		}
 		switch {
+		case isConflict && request.LocksOnlyConflicts:
+			conflictingKeys = append(conflictingKeys, bytes.Clone(write.Key))
 		case isConflict && conflict == nil:
 			conflict = &storepb.Outcome{Code: storepb.Code_CODE_CONFLICT, Key: bytes.Clone(write.Key), IsDuplicate: isDuplicate}
 		case isDuplicate && duplicate == nil:
@@ -125,8 +149,8 @@ func (c *Command) checkWrites(request *storepb.PrepareRequest, writes []storepb.
 		if isConflict {
 			write.Kind = write.Kind.GetLockMode().GetLockKind()
 		}
-		if !write.Kind.IsLock() || held.ownMode < write.Kind.GetLockMode() {
-			accepted = append(accepted, convertToIntent(write, held, isVersion1(request)))
+		if !write.Kind.IsLock() || !held.ownMode.Includes(write.Kind.GetLockMode()) {
+			accepted = append(accepted, convertToIntent(write, held, request))
 		}
 	}
 	switch {
@@ -136,6 +160,8 @@ func (c *Command) checkWrites(request *storepb.PrepareRequest, writes []storepb.
 		return convertToLocks(accepted), conflict
 	case duplicate != nil:
 		return nil, duplicate
+	case conflictingKeys != nil:
+		return accepted, &storepb.Outcome{ConflictingKeys: conflictingKeys}
 	}
 	return accepted, nil
 }
@@ -151,20 +177,30 @@ func (c *Command) checkVersion(request *storepb.PrepareRequest, write storepb.Wr
 		return false, false
 	}
 	timestamp, exists := c.versions.FindNewest(write)
-	// KEY SHARE permits updates. A version does not say whether it changed a unique column, so a statement
-	// that can restart does so once, with the lock.
-	permitsUpdate := write.Kind == storepb.LockKeyShare && (held.isHeldEarlier || !request.LocksOnConflict)
+	permitsUpdate := PermitsUpdate(write.Kind, held.isHeldEarlier, request.LocksOnConflict)
+	if timestamp > readTimestamp && permitsUpdate && exists && !held.isHeldEarlier && isVersion4(request) {
+		return c.versions.WasDeletedAfter(write.Key, readTimestamp), true
+	}
 	return timestamp > readTimestamp && (!permitsUpdate || !exists), exists
+}
+
+// PermitsUpdate reports whether a newer live version is no conflict for a write. KEY SHARE permits updates. A version does
+// not say whether it changed a unique column, so a statement that can restart does so once, with the lock.
+func PermitsUpdate(kind storepb.WriteKind, isHeldEarlier, locksOnConflict bool) bool {
+	return kind == storepb.LockKeyShare && (isHeldEarlier || !locksOnConflict)
 }
 
 // convertToIntent returns write in the form that intents have. A write holds its key at least as strongly
 // as the transaction's earlier writes of it, so that only the newest has to be examined.
-func convertToIntent(write storepb.Write, held *heldKey, isVersion1 bool) storepb.Write {
+func convertToIntent(write storepb.Write, held *heldKey, request *storepb.PrepareRequest) storepb.Write {
 	switch {
+	case write.IsOldRow():
 	case !write.Kind.HasValue():
 		write.Value = nil
-	case isVersion1 && held.ownMode != storepb.LockMode_LOCK_MODE_NONE:
+	case isVersion1(request) && held.ownMode != storepb.LockMode_LOCK_MODE_NONE:
 		write.Kind = storepb.Put
+	case write.Kind == storepb.Reinsert || held.ownKind == storepb.Reinsert || held.ownKind == storepb.Delete && isVersion4(request):
+		write.Kind = storepb.Reinsert
 	case held.hasOwnWrite() && (held.ownKind != storepb.Put || write.Kind != storepb.Put):
 		write.Kind = storepb.Replace
 	case write.Kind == storepb.PutNew:

@@ -1,7 +1,10 @@
 package intents
 
 import (
+	"cmp"
+
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/invariant"
 )
 
 // stepShare is the fraction of Limits.CommandKeys that one resolve command handles. The group's other
@@ -13,18 +16,36 @@ const stepShare = 4
 func (c *Command) Resolve(request *storepb.ResolveRequest, mayUseKeyOrder bool) (unfinished []uint64) {
 	budget := c.limits.CommandKeys
 	if request.InSteps {
-		budget /= stepShare
+		budget = cmp.Or(int(request.MaxKeyCount), budget/stepShare)
+	}
+	for _, commit := range request.Folds {
+		c.foldUpdates(commit)
 	}
 	hasLargePrepares := false
 	for _, resolution := range request.Resolutions {
+		c.deleteLoggedLocks(resolution.TransactionId)
 		owner := c.table.transactions[resolution.TransactionId]
 		if owner == nil || owner.resolveIndex == c.logIndex {
 			continue
 		}
 		owner.resolveIndex = c.logIndex
 		timestamp := resolution.CommitTimestamp
+		if invariant.IsShared() {
+			c.assertResolution(owner, timestamp)
+		}
 		if timestamp != 0 {
 			owner.SetStatus(Status{CommitTimestamp: timestamp})
+		}
+		if len(request.AwaitedKey) > 0 {
+			c.resolveAwaitedKey(owner, request.AwaitedKey, timestamp)
+			continue
+		}
+		if owner.needsFold(timestamp) {
+			// The leader resolves the first step with the fold.
+			if owner.spilled != nil || owner.memoryBytes > c.limits.SmallPrepareBytes {
+				unfinished = append(unfinished, resolution.TransactionId)
+			}
+			continue
 		}
 		resolved := removal{owner: owner, spilled: owner.spilled}
 		// Until the last write of a key is resolved, its intent hides the versions of the earlier ones.

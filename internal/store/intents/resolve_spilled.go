@@ -112,22 +112,35 @@ func (c *Command) resolveInKeyOrder(record *storepb.SpilledTransaction, timestam
 	return nextKey
 }
 
+// resolveAwaitedKey resolves one key ahead of the others, so that its next writer need not wait for all of them. A resolution
+// in log order would write its version again, possibly after a newer one has been merged.
+func (c *Command) resolveAwaitedKey(owner *Transaction, key []byte, timestamp uint64) {
+	if len(owner.spilled.GetResolveKey()) > 0 && IsValidKey(key) {
+		c.table.recent.addUnfiltered(timestamp)
+		c.resolveSpan(owner.Record.Id, key, AppendSuccessor(nil, key), timestamp, true, new(1))
+	}
+}
+
 // resolveSpan writes the newest intent of the owner on each key in [start, end) at timestamp, unless that is 0.
 // It deletes the intents only if isShared. It returns the first key that it leaves, or nil.
 func (c *Command) resolveSpan(ownerID uint64, start, end []byte, timestamp uint64, isShared bool, budget *int) (nextKey []byte) {
 	space := c.table.getSpace(spaceSpilledIntents)
 	var lastKey []byte
+	isWritten := false
 	c.versions.GetCursor().ScanVersions(space, start, end, func(version disk.Version) bool {
 		isNewest := !bytes.Equal(version.Key, lastKey)
 		if isNewest && *budget <= 0 {
 			nextKey = bytes.Clone(version.Key)
 			return false
 		}
-		lastKey = append(lastKey[:0], version.Key...)
+		lastKey, isWritten = append(lastKey[:0], version.Key...), isWritten && !isNewest
 		*budget -= 1 + (len(version.Key)+len(version.Value))/bytesPerKeyOfWork
 		id, write := decodeSpilledIntent(version)
 		if id == ownerID && isNewest && timestamp != 0 && !write.Kind.IsLock() {
 			c.versions.PutVersion(write, timestamp)
+			isWritten = true
+		} else if id == ownerID && isWritten && !write.Kind.IsLock() {
+			c.versions.RecordEarlierWrite(write.Kind, timestamp)
 		}
 		if id == ownerID && isShared {
 			c.batch.DeleteVersion(space, version.Key, version.Timestamp, len(version.Value))

@@ -67,3 +67,29 @@ func TestKeyOrderResolutionSurvivesInterleavedCommands(t *testing.T) {
 		require.Empty(t, s.table.transactions)
 	}
 }
+
+func TestAwaitedKeyIsResolvedAheadOnlyInKeyOrder(t *testing.T) {
+	for usesKeyOrder, expected := range map[bool]storepb.Code{true: storepb.Code_CODE_CONFLICT, false: storepb.Code_CODE_BLOCKED} {
+		limits := DefaultLimits
+		limits.TransactionBytes, limits.CommandKeys = 0, 2*stepShare
+		g, key := newTestGroup(t, limits), buildKey(1, 15)
+		const keyCount, timestamp = 20, 5
+		for value := range keyCount {
+			g.applyPrepare(buildPrepare(1, uint32(1+value), newPut(buildKey(1, value), "large")))
+		}
+		require.False(t, g.applyResolveStep(1, timestamp, usesKeyOrder))
+		g.applyEntry(func() {
+			g.command.Resolve(&storepb.ResolveRequest{Resolutions: []*storepb.Resolution{{TransactionId: 1, CommitTimestamp: timestamp}}, AwaitedKey: key}, true)
+		})
+		require.Equal(t, expected, g.applyPrepare(buildPrepare(2, 1, newPut(key, "stale"))).GetCode())
+		require.Equal(t, storepb.Code_CODE_BLOCKED, g.applyPrepare(buildPrepare(2, 2, newPut(buildKey(1, 16), "next"))).GetCode())
+		later := buildPrepare(3, 1, newPut(key, "later"))
+		later.ReadTimestamp = timestamp
+		require.Equal(t, usesKeyOrder, g.applyPrepare(later).GetCode() == storepb.Code_CODE_OK)
+		g.resolveFully(1, timestamp)
+		require.Len(t, g.listStored(testVersionSpace.Kind), keyCount)
+		g.resolveFully(3, timestamp+1)
+		require.Equal(t, usesKeyOrder, len(g.listStored(testVersionSpace.Kind)) > keyCount)
+		require.Empty(t, g.listStored(spaceSpilledIntents))
+	}
+}

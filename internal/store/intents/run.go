@@ -2,6 +2,7 @@ package intents
 
 import (
 	"bytes"
+	"encoding/binary"
 	"sort"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
@@ -10,6 +11,9 @@ import (
 // run holds the intents of a large prepare, outside the B-tree. They are sorted already, so they are
 // searched in the request's bytes, and cost neither an insertion nor a pointer per key.
 type run struct {
+	// firstHead and lastHead are the getKeyHead of the least and the greatest key.
+	firstHead, lastHead uint64
+
 	owner    *Transaction
 	sequence uint32
 	packed   []byte
@@ -27,7 +31,20 @@ func newRun(request *storepb.PrepareRequest, writeCount int) *run {
 		r.offsets[index] = uint32(len(r.packed) - len(rest))
 		_, rest, _ = storepb.NextWrite(rest)
 	}
+	r.firstHead, r.lastHead = getKeyHead(r.getKey(0)), getKeyHead(r.getKey(writeCount-1))
 	return r
+}
+
+// getKeyHead returns the first 8 bytes of key, which keep its order.
+func getKeyHead(key []byte) uint64 {
+	var head [8]byte
+	copy(head[:], key)
+	return binary.BigEndian.Uint64(head[:])
+}
+
+// mayOverlap is false only if no key has a head in [firstHead, lastHead].
+func (r *run) mayOverlap(firstHead, lastHead uint64) bool {
+	return firstHead <= r.lastHead && r.firstHead <= lastHead
 }
 
 func (r *run) getWrite(index int) storepb.Write {

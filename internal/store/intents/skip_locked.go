@@ -19,11 +19,9 @@ func (c *Command) chooseLocks(request *storepb.PrepareRequest, writes []storepb.
 	if heldKeys == nil {
 		heldKeys = make([]heldKey, len(writes))
 	}
-	order := listAllIndexes(writes)
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(options.Ranks[a], options.Ranks[b]) })
 	outcome := &storepb.Outcome{}
 	var chosen []storepb.Write
-	for _, index := range order {
+	for _, index := range SortByRank(options) {
 		write, held, rank := writes[index], &heldKeys[index], options.Ranks[index]
 		if len(outcome.LockedRanks) == int(options.MaxCount) {
 			break
@@ -43,11 +41,21 @@ func (c *Command) chooseLocks(request *storepb.PrepareRequest, writes []storepb.
 			outcome.SkippedRanks = append(outcome.SkippedRanks, rank)
 		} else if rank < options.RankLimit {
 			outcome.LockedRanks = append(outcome.LockedRanks, rank)
-			if held.ownMode < write.Kind.GetLockMode() {
+			if !held.ownMode.Includes(write.Kind.GetLockMode()) {
 				chosen = append(chosen, write)
 			}
 		}
 	}
 	slices.SortFunc(chosen, func(a, b storepb.Write) int { return bytes.Compare(a.Key, b.Key) })
 	return chosen, outcome
+}
+
+// SortByRank returns the indexes of a request's writes in the order of their ranks.
+func SortByRank(options *storepb.SkipLocked) []int {
+	order := make([]int, len(options.Ranks))
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(options.Ranks[a], options.Ranks[b]) })
+	return order
 }

@@ -11,43 +11,9 @@ import (
 	"ordex.invalid/ordex.git/internal/store/disk"
 )
 
-// spilledFilterWords are the sizes of the filters of spilledKeys, of 1, 8 and 32 MiB.
-var spilledFilterWords = [...]int{128 << 10, 1 << 20, 4 << 20}
-
-// spilledKeys proves, for most keys, that they have no spilled intent. It only ever saves work, so replicas
-// may differ in it. It is emptied when no transaction has spilled intents.
-type spilledKeys struct {
-	// A filter is added when the last one is full, while memory permits. The last one then loses precision.
-	filters []*keyFilter
-	// isIncomplete is set if intents were spilled before a restart.
-	isIncomplete bool
-}
-
-func (s *spilledKeys) add(writes []storepb.Write, memory *Memory) {
-	count := len(s.filters)
-	if count == 0 || count < len(spilledFilterWords) && !s.filters[count-1].hasCapacity(len(writes)) && memory.canAddFilter(spilledFilterWords[count]) {
-		s.filters = append(s.filters, newKeyFilter(spilledFilterWords[count]))
-		memory.filterBytes.Add(getFilterBytes(spilledFilterWords[count]))
-	}
-	s.filters[len(s.filters)-1].add(writes)
-}
-
-func (s *spilledKeys) reset(memory *Memory) {
-	for _, filter := range s.filters {
-		memory.filterBytes.Add(-getFilterBytes(len(filter.words)))
-	}
-	*s = spilledKeys{}
-}
-
-func (s *spilledKeys) listCandidates(writes []storepb.Write) []int {
-	if s.isIncomplete {
-		return listAllIndexes(writes)
-	}
-	return listCandidates(writes, s.filters...)
-}
-
 // findSpilled visits the newest spilled write and all spilled locks on the keys of writes, each with its write's index.
-func (c *Command) findSpilled(writes []storepb.Write, visit func(writeIndex int, found intent)) {
+// In an index where only the transaction with ownID has spilled, it omits the writes that ignoresOwnWrites.
+func (c *Command) findSpilled(writes []storepb.Write, ownID uint64, visit func(writeIndex int, found intent)) {
 	table := c.table
 	if !table.HasSpilled() {
 		return
@@ -59,7 +25,7 @@ func (c *Command) findSpilled(writes []storepb.Write, visit func(writeIndex int,
 		if id := encoding.GetIndexID(key); position == 0 || id != indexID {
 			indexID, owners = id, table.listSpilledOwnersLocked(id)
 		}
-		if len(owners) == 0 {
+		if len(owners) == 0 || len(owners) == 1 && owners[0].Record.Id == ownID && ignoresOwnWrites(writes[index].Kind) {
 			continue
 		}
 		// An ascending scan would step over the tombstones of all resolved intents.
@@ -75,6 +41,34 @@ func (c *Command) findSpilled(writes []storepb.Write, visit func(writeIndex int,
 			})
 		}
 	}
+}
+
+// ignoresOwnWrites reports whether a write of kind has the same effect after any write of its transaction, and when it is repeated.
+// These are the entries of secondary indexes, whose scattered keys would cost a search of the disk each.
+func ignoresOwnWrites(kind storepb.WriteKind) bool {
+	return kind == storepb.PutNew || kind == storepb.Delete
+}
+
+// hasIgnoredOwnWrite reports whether findSpilled may have omitted an earlier write of the key, which rules out a conflict.
+func (c *Command) hasIgnoredOwnWrite(request *storepb.PrepareRequest, write storepb.Write) (isFound bool) {
+	if isVersion4(request) && ignoresOwnWrites(write.Kind) {
+		c.findSpilled([]storepb.Write{write}, 0, func(_ int, found intent) {
+			isFound = isFound || found.owner.Record.Id == request.Transaction.Id && !found.Kind.IsLock()
+		})
+	}
+	return isFound
+}
+
+// keepLocksInMemory adds the locks among writes as a prepare of their own, and leaves the others in request. One spilled lock
+// would rule out the resolution in key order.
+func (c *Command) keepLocksInMemory(request *storepb.PrepareRequest, writes []storepb.Write) []storepb.Write {
+	lockRequest, locks := buildLockRequest(request, slices.DeleteFunc(slices.Clone(writes), func(write storepb.Write) bool { return !write.Kind.IsLock() }))
+	if len(locks) > 0 {
+		c.addToMemory(lockRequest, locks)
+	}
+	writes = slices.DeleteFunc(writes, func(write storepb.Write) bool { return write.Kind.IsLock() })
+	repackWrites(request, writes)
+	return writes
 }
 
 // listSpilledOwnersLocked returns the transactions that have spilled intents in an index.
@@ -103,6 +97,12 @@ func (c *Command) mustSpill(owner *Transaction, size int) bool {
 	return transactionBytes > c.limits.TransactionBytes || c.table.memoryBytes+size > groupLimit
 }
 
+// IsCertainToSpill reports that Prepare will keep no reference to request.Writes after End.
+func (c *Command) IsCertainToSpill(request *storepb.PrepareRequest) bool {
+	owner := c.table.transactions[request.Transaction.GetId()]
+	return owner != nil && owner.spilled != nil && len(request.EscrowUpdates) == 0
+}
+
 // spill stores writes as intents on disk. owner is nil for a new transaction.
 func (c *Command) spill(owner *Transaction, request *storepb.PrepareRequest, writes []storepb.Write) {
 	record := &storepb.SpilledTransaction{Transaction: request.Transaction, FirstIndex: c.logIndex}
@@ -116,7 +116,9 @@ func (c *Command) spill(owner *Transaction, request *storepb.PrepareRequest, wri
 		record.ResolveKey = encoding.AppendIndexID(nil, 0)
 	}
 	request.PreviousIndex, record.LastIndex = record.LastIndex, c.logIndex
-	c.table.spilledKeys.add(writes, c.table.memory)
+	c.table.widestPrepareBytes = max(c.table.widestPrepareBytes, len(request.Writes))
+	c.batch.Reserve(2 * len(request.Writes))
+	c.table.addSpilledKeys(writes)
 	c.putSpilledPrepare(record, request, writes, c.logIndex)
 	c.putSpilledRecord(record)
 	c.spilled = record
@@ -149,7 +151,7 @@ func (c *Command) deleteSpilledPrepare(request *storepb.PrepareRequest, writes [
 		if isInLockSpace(write.Kind) {
 			c.batch.DeleteVersion(c.table.getSpace(spaceSpilledLocks), write.Key, logIndex, len(write.Value))
 		} else {
-			c.batch.DeleteVersion(c.table.getSpace(spaceSpilledIntents), write.Key, uint64(request.Sequence), len(write.Value))
+			c.batch.DeleteVersion(c.table.getSpace(spaceSpilledIntents), write.Key, uint64(request.Sequence), spilledHeaderBytes+len(write.Value))
 		}
 	}
 	c.deletePrepareRecord(spaceSpilledPrepares, request, logIndex)

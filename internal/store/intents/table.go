@@ -35,7 +35,7 @@ var DefaultLimits = Limits{TransactionBytes: 16 << 20, GroupBytes: 64 << 20, Sma
 // Table holds the transactions of a group and the intents that are in memory. The goroutine that
 // applies the log is the only writer, and reads without the lock. NewCommand and Reset must precede its first use.
 type Table struct {
-	// prefixFilter has a bit for the prefix of each intent in writes, so that most reads skip the lock.
+	// prefixFilter has a bit for the prefix of each intent in writes and each row in escrow, so that most reads skip the lock.
 	prefixFilter           [prefixFilterBits / 64]atomic.Uint64
 	runCount, spilledCount atomic.Int32
 	isResolving, isLarge   atomic.Bool
@@ -47,16 +47,23 @@ type Table struct {
 	writes, locks intentTree
 	runs          []*run
 	transactions  map[uint64]*Transaction
+	escrow        escrowRows
+	loggedLocks   map[uint64]*storepb.LoggedLocks
 	prefixCounts  [prefixFilterBits]uint32
 	memoryBytes   int
 
-	// The remaining fields belong to the goroutine that applies.
+	// These fields belong to the goroutine that applies.
 	probe       intent
 	recent      recentWrites
 	spilledKeys spilledKeys
 	fences      map[uint64]fence
 	// unstored are the prepares that the next checkpoint has to store.
 	unstored []*prepare
+	// widestPrepareBytes covers the prepares since the table last had no large one.
+	widestPrepareBytes int
+
+	// keyCounts needs no lock. It is last, so that the garbage collector does not scan it.
+	keyCounts keyCounts
 }
 
 // Reset empties the table.
@@ -71,9 +78,12 @@ func (t *Table) Reset() {
 	t.spilledKeys.reset(t.memory)
 	t.writes, t.locks = newIntentTree(), newIntentTree()
 	t.runs, t.unstored = nil, nil
+	t.escrow.reset()
 	t.transactions, t.fences = map[uint64]*Transaction{}, map[uint64]fence{}
+	t.loggedLocks = map[uint64]*storepb.LoggedLocks{}
 	t.addMemoryBytesLocked(-t.memoryBytes)
 	clear(t.prefixCounts[:])
+	t.keyCounts.reset()
 	for index := range t.prefixFilter {
 		t.prefixFilter[index].Store(0)
 	}
@@ -93,6 +103,9 @@ func (t *Table) HasSpilled() bool { return t.spilledCount.Load() != 0 }
 
 // HasLargePrepares reports whether resolving all intents may take more than one step.
 func (t *Table) HasLargePrepares() bool { return t.isLarge.Load() || t.HasSpilled() }
+
+// GetWidestPrepareBytes bounds the size of an unresolved prepare, except one that spilled before a restart. Only the goroutine that applies calls it.
+func (t *Table) GetWidestPrepareBytes() int { return t.widestPrepareBytes }
 
 // IsResolving reports whether the last resolve command left intents of a decided transaction.
 func (t *Table) IsResolving() bool { return t.isResolving.Load() && t.HasLargePrepares() }
@@ -132,7 +145,7 @@ func getMemoryBytes(request *storepb.PrepareRequest, writeCount int) int {
 func (t *Table) getOrAddOwnerLocked(record *storepb.Transaction, firstIndex uint64) *Transaction {
 	owner := t.transactions[record.Id]
 	if owner == nil {
-		owner = &Transaction{Record: record, FirstSeen: time.Now(), firstIndex: firstIndex}
+		owner = &Transaction{Record: record, GroupID: t.groupID, FirstSeen: time.Now(), firstIndex: firstIndex}
 		t.transactions[record.Id] = owner
 	}
 	return owner
@@ -141,11 +154,15 @@ func (t *Table) getOrAddOwnerLocked(record *storepb.Transaction, firstIndex uint
 // addPrepare adds writes, which are views into the prepare's request, as intents.
 func (t *Table) addPrepare(added *prepare, writes []storepb.Write) {
 	request := added.request
+	t.widestPrepareBytes = max(t.widestPrepareBytes, len(request.Writes))
 	added.memoryBytes = getMemoryBytes(request, len(writes))
 	if len(writes) > MaxSmallWrites {
 		added.run = newRun(request, len(writes))
 		added.run.generation = t.recent.addKeys(writes...)
 	} else {
+		for _, write := range writes {
+			t.keyCounts.prefetchCounters(write.Key)
+		}
 		added.intents = make([]intent, len(writes))
 	}
 	t.memory.intentBytes.Add(added.getHeapBytes())
@@ -157,6 +174,7 @@ func (t *Table) addPrepare(added *prepare, writes []storepb.Write) {
 	owner := t.getOrAddOwnerLocked(request.Transaction, added.logIndex)
 	owner.prepares = append(owner.prepares, added)
 	owner.lastIndex.Store(added.logIndex)
+	t.addEscrowUpdatesLocked(added, owner)
 	owner.memoryBytes += added.memoryBytes
 	t.addMemoryBytesLocked(added.memoryBytes)
 	if added.run != nil {
@@ -167,6 +185,7 @@ func (t *Table) addPrepare(added *prepare, writes []storepb.Write) {
 	for index := range added.intents {
 		inserted := &added.intents[index]
 		*inserted = intent{Write: writes[index], owner: owner, sequence: request.Sequence}
+		t.keyCounts.addIntents(inserted.Key, 1)
 		if inserted.Kind.IsLock() {
 			t.locks.add(inserted)
 		} else if t.writes.add(inserted) {
@@ -182,6 +201,7 @@ func (t *Table) removePrepares(owner *Transaction, start, end int, spilled *stor
 	defer t.mutex.Unlock()
 	for _, removed := range slices.Backward(owner.prepares[start:end]) {
 		t.removeIntentsLocked(removed)
+		t.removeEscrowUpdatesLocked(removed)
 		t.memory.intentBytes.Add(-removed.getHeapBytes())
 		owner.memoryBytes -= removed.memoryBytes
 		t.addMemoryBytesLocked(-removed.memoryBytes)
@@ -202,11 +222,16 @@ func (t *Table) removeIntentsLocked(removed *prepare) {
 		t.runCount.Add(-1)
 	}
 	for index := range removed.intents {
-		if found := &removed.intents[index]; found.Kind.IsLock() {
+		found := &removed.intents[index]
+		t.keyCounts.prefetchCounters(found.Key)
+		if found.Kind.IsLock() {
 			t.locks.remove(found)
 		} else if t.writes.remove(found) {
 			t.removePrefixLocked(found.Key)
 		}
+	}
+	for index := range removed.intents {
+		t.keyCounts.addIntents(removed.intents[index].Key, -1)
 	}
 }
 

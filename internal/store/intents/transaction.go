@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/invariant"
 )
 
 // Transaction is the owner of some intents in one group.
 type Transaction struct {
 	// Record is immutable.
-	Record *storepb.Transaction
+	Record  *storepb.Transaction
+	GroupID uint32
 	// FirstSeen is when this process learned of the transaction.
 	FirstSeen time.Time
 	// firstIndex is the log index of the first prepare. A commit raises the group's required index
@@ -19,6 +21,10 @@ type Transaction struct {
 	// lastIndex is that of the latest prepare in memory, by which requests name a commit.
 	lastIndex atomic.Uint64
 	status    atomic.Pointer[Status]
+	// uncommittedThrough is a timestamp at which the transaction is proven not to have committed, or 0.
+	uncommittedThrough atomic.Uint64
+	// isAborted reports a resolution without a commit, which unlike status does not tell an abort from an expired record (I5).
+	isAborted atomic.Bool
 
 	// These fields change under the intent table's lock, on the goroutine that applies.
 	prepares    []*prepare
@@ -40,8 +46,9 @@ type prepare struct {
 	logIndex    uint64
 	memoryBytes int
 	// A small prepare has intents, which are in a B-tree, and a large one has a run.
-	intents []intent
-	run     *run
+	intents       []intent
+	run           *run
+	escrowUpdates []*escrowUpdate
 	// isStored reports a record in spacePrepares, and isRemoved that the prepare no longer needs one.
 	isStored, isRemoved bool
 }
@@ -53,10 +60,18 @@ type Status struct {
 	// Otherwise it is invisible at the timestamps in [InvisibleFrom, InvisibleThrough], and its
 	// status is lost for those below (I5).
 	InvisibleFrom, InvisibleThrough uint64
+	// A commit below RecordWatermark may be forgotten while a lagging replica has its intents, so an older reader needs ConfirmUncommitted.
+	RecordWatermark uint64
 }
 
 // SetStatus records status, unless a more informative one is known.
 func (t *Transaction) SetStatus(status Status) {
+	if invariant.IsShared() {
+		t.assertStatus(status)
+	}
+	if status.CommitTimestamp == 0 && max(status.InvisibleFrom, status.RecordWatermark) <= t.GetUncommittedThrough() {
+		t.ConfirmUncommitted(status.InvisibleThrough)
+	}
 	for {
 		old := t.status.Load()
 		if old != nil && (old.CommitTimestamp != 0 || status.CommitTimestamp == 0 && status.InvisibleThrough <= old.InvisibleThrough) {
@@ -65,6 +80,18 @@ func (t *Transaction) SetStatus(status Status) {
 		if t.status.CompareAndSwap(old, &status) {
 			return
 		}
+	}
+}
+
+// GetUncommittedThrough returns a timestamp below that of any commit of these intents.
+func (t *Transaction) GetUncommittedThrough() uint64 {
+	return max(t.Record.Snapshot, t.uncommittedThrough.Load())
+}
+
+// ConfirmUncommitted records that no commit up to timestamp includes these intents.
+func (t *Transaction) ConfirmUncommitted(timestamp uint64) {
+	for old := t.uncommittedThrough.Load(); old < timestamp && !t.uncommittedThrough.CompareAndSwap(old, timestamp); {
+		old = t.uncommittedThrough.Load()
 	}
 }
 
@@ -102,7 +129,7 @@ func (t *Transaction) getVisibility(timestamp uint64) visibility {
 		return visible
 	case timestamp < status.InvisibleFrom:
 		return visibilityLost
-	case timestamp <= status.InvisibleThrough:
+	case timestamp <= t.uncommittedThrough.Load(), status.RecordWatermark <= timestamp && timestamp <= status.InvisibleThrough:
 		return invisible
 	}
 	return visibilityUnknown

@@ -68,7 +68,7 @@ func buildLockRequest(request *storepb.PrepareRequest, writes []storepb.Write) (
 func (c *Command) undoSpilled(request *storepb.UndoRequest, record *storepb.SpilledTransaction) (logIndex uint64) {
 	defer c.putSpilledRecord(record)
 	logIndex = cmp.Or(request.ResumeIndex, record.LastIndex)
-	for budget := c.limits.CommandKeys; budget > 0 && logIndex != 0; {
+	for budget := cmp.Or(int(request.MaxKeyCount), c.limits.CommandKeys); budget > 0 && logIndex != 0; {
 		c.name = appendPrepareName(c.name[:0], request.Transaction.Id, logIndex)
 		stored := c.versions.GetCursor().GetRecord(c.table.getSpace(spaceSpilledPrepares), c.name)
 		undone, writes, err := decodePrepareRecord(stored)

@@ -9,6 +9,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/segment"
 	"ordex.invalid/ordex.git/internal/store/files"
+	"ordex.invalid/ordex.git/internal/store/widerows"
 )
 
 const (
@@ -21,7 +22,9 @@ const (
 // FileBuilder writes one segment file into a directory.
 type FileBuilder struct {
 	// Filter, unless it is nil, replaces each live entry that AddMerged reads.
-	Filter    func(Entry) Entry
+	Filter func(Entry) Entry
+	// WideRows admits the encoding and the verification of wide entries.
+	WideRows  *widerows.Budget
 	directory *files.Directory
 	yield     func()
 	// output and writer are nil before the first entry.
@@ -29,7 +32,8 @@ type FileBuilder struct {
 	writer  *segment.Writer
 	lastKey []byte
 	// digest covers the entries that were added.
-	digest uint64
+	digest           uint64
+	widestEntryBytes int
 }
 
 // NewFileBuilder returns a builder that calls yield between pages. The caller must call Abort, also after Commit.
@@ -47,6 +51,9 @@ func (b *FileBuilder) add(entry Entry) error {
 	}
 	b.lastKey = append(b.lastKey[:0], entry.Key...)
 	b.digest = extendDigest(b.digest, entry.Key, entry.Value)
+	b.widestEntryBytes = max(b.widestEntryBytes, entry.Size())
+	reservation := b.WideRows.Reserve(entry.Size())
+	defer reservation.Release()
 	return b.writer.Add(entry.Key, entry.Value)
 }
 
@@ -133,6 +140,8 @@ func (b *FileBuilder) Commit() (*files.File, error) {
 // verify reads the file back. Its input is about to be deleted, and a fault of the encoder would affect all replicas alike.
 func (b *FileBuilder) verify(file *files.File) error {
 	const yieldInterval = 128
+	reservation := b.WideRows.Reserve(b.widestEntryBytes)
+	defer reservation.Release()
 	entries := segment.NewIterator(file.Device, file.Index, segment.IteratorOptions{})
 	var digest uint64
 	for count, isValid := 0, entries.First(); isValid; count, isValid = count+1, entries.Next() {

@@ -11,7 +11,7 @@ import (
 )
 
 // A stored delta version is one of these, and then the value.
-var tombstoneHeader, liveHeader = []byte{0}, []byte{1}
+var tombstoneHeader, liveHeader, reinsertedHeader = []byte{0}, []byte{1}, []byte{2}
 
 // Entry is the state of a key. Its slices are valid until the cursor moves.
 type Entry struct {
@@ -20,6 +20,10 @@ type Entry struct {
 	Timestamp uint64
 	// IsLive is false for a deleted or an absent key.
 	IsLive bool
+	// IsReinserted marks a live version in the delta whose transaction has deleted the previous one.
+	IsReinserted bool
+	// HasLaterVersion is that of disk.Version.
+	HasLaterVersion bool
 }
 
 // Size returns the length of the key and the value.
@@ -27,6 +31,9 @@ func (e Entry) Size() int { return len(e.Key) + len(e.Value) }
 
 // GetHeader returns what precedes the value in the delta.
 func (e Entry) GetHeader() []byte {
+	if e.IsReinserted {
+		return reinsertedHeader
+	}
 	if e.IsLive {
 		return liveHeader
 	}
@@ -35,9 +42,9 @@ func (e Entry) GetHeader() []byte {
 
 // DecodeVersion converts a version of the delta.
 func DecodeVersion(version disk.Version) Entry {
-	entry := Entry{Key: version.Key, Timestamp: version.Timestamp}
-	if len(version.Value) > 0 && version.Value[0] == liveHeader[0] {
-		entry.Value, entry.IsLive = version.Value[1:], true
+	entry := Entry{Key: version.Key, Timestamp: version.Timestamp, HasLaterVersion: version.HasLaterVersion}
+	if len(version.Value) > 0 && version.Value[0] != tombstoneHeader[0] {
+		entry.Value, entry.IsLive, entry.IsReinserted = version.Value[1:], true, version.Value[0] == reinsertedHeader[0]
 	}
 	return entry
 }
@@ -45,21 +52,32 @@ func DecodeVersion(version disk.Version) Entry {
 // Cursor reads the delta and the files beneath it as one (I19), with blocking I/O. It is not safe for
 // concurrent use. After a damaged file reads return nothing, so check Err before using results.
 type Cursor struct {
+	// iterator reads the file of extent, and excerptReader reads excerpt. Both keep their buffers across Reset.
+	iterator      segment.Iterator
+	excerptReader segment.ExcerptReader
+	cursorState
+}
+
+type cursorState struct {
 	list  *List
 	delta *disk.Cursor
 	space disk.Space
 	err   error
 
-	// iterator reads the file of extent.
-	iterator segment.Iterator
-	extent   Extent
-	// unread has the extents that a scan has not reached, in its order.
-	unread    []Extent
-	isReverse bool
+	extent Extent
+	// A scan has the bounds start and end. unread has the extents that it has not reached, in its order.
+	start, end []byte
+	unread     []Extent
+	isReverse  bool
 
 	pages         PageSource
 	skippedFields segment.FieldMask
-	conditions    []segment.FieldCondition
+	// isVisitingIterator is set during the visit of the iterator's entry. nextVersionKey is then the next key of the delta, or nil.
+	isVisitingIterator bool
+	nextVersionKey     []byte
+	// excerpt is nil once a scan has passed it.
+	excerpt     segment.Excerpt
+	excerptFile *files.File
 }
 
 // PageSource is a segment.PageSource for any file. It reports the damage that it finds.
@@ -76,20 +94,32 @@ func (p *extentPages) GetPage(number, last int) ([]byte, error) {
 
 // Reset makes the cursor read list, and space through delta. Both must belong to one view (I20).
 func (c *Cursor) Reset(list *List, delta *disk.Cursor, space disk.Space) {
-	*c = Cursor{list: list, delta: delta, space: space, iterator: c.iterator}
+	c.cursorState = cursorState{list: list, delta: delta, space: space}
 }
 
 // SetPageSource replaces the cursor's reads of files until Reset.
 func (c *Cursor) SetPageSource(pages PageSource) { c.pages = pages }
 
-// SetSelection lets scans leave skippedFields undecoded, and skip settled entries that fail conditions, until Reset.
-func (c *Cursor) SetSelection(skippedFields segment.FieldMask, conditions []segment.FieldCondition) {
-	c.skippedFields, c.conditions = skippedFields, conditions
-	c.TakeSkippedCount()
+// SetExcerpt gives the next scan its first settled entries. Its bounds must lie in one extent of file, and be those of excerpt.
+func (c *Cursor) SetExcerpt(excerpt segment.Excerpt, file *files.File) {
+	c.excerpt, c.excerptFile = excerpt, file
 }
 
-// TakeSkippedCount returns the number of entries that were skipped since the last call.
-func (c *Cursor) TakeSkippedCount() int { return c.iterator.TakeSkippedCount() }
+// SetSkippedFields lets scans leave skippedFields undecoded, until Reset.
+func (c *Cursor) SetSkippedFields(skippedFields segment.FieldMask) { c.skippedFields = skippedFields }
+
+// ConsumeRows may end the visit of an entry. It offers consumer the settled entries that follow, up to the next key of
+// the delta, and returns how many it took. The scan does not visit those.
+func (c *Cursor) ConsumeRows(consumer segment.BlockConsumer, options *segment.ConsumeOptions) int {
+	if !c.isVisitingIterator {
+		return 0
+	}
+	if options.StopKey == nil || c.nextVersionKey != nil && bytes.Compare(c.nextVersionKey, options.StopKey) < 0 != c.isReverse {
+		options.StopKey = c.nextVersionKey
+	}
+	options.IsReverse = c.isReverse
+	return c.iterator.ConsumeRows(consumer, options)
+}
 
 // Err returns the first error since Reset.
 func (c *Cursor) Err() error {
@@ -106,7 +136,7 @@ func (c *Cursor) enter(extent Extent) bool {
 	}
 	if c.err == nil {
 		c.extent = extent
-		options := segment.IteratorOptions{Start: extent.Start, End: extent.End, SkippedFields: c.skippedFields, Conditions: c.conditions}
+		options := segment.IteratorOptions{Start: extent.Start, End: extent.End, SkippedFields: c.skippedFields}
 		if c.pages != nil {
 			options.Source = (*extentPages)(c)
 		}
@@ -163,19 +193,20 @@ func (c *Cursor) Scan(start, end []byte, timestamp uint64, isReverse bool, visit
 
 // ScanLayers is Scan for a caller that has probed the delta's filter. Unless usesDelta, the delta cursor may be closed.
 func (c *Cursor) ScanLayers(start, end []byte, timestamp uint64, isReverse, usesDelta bool, visit func(Entry) bool) {
-	c.unread, c.isReverse = c.list.ListSettled(start, end), isReverse
-	if isReverse {
-		slices.Reverse(c.unread)
-	}
-	hasSettled, isContinued := c.enterNextExtent(), true
-	visitSettled := func() {
-		isContinued = visit(Entry{Key: c.iterator.Key(), Value: c.iterator.Value(), IsLive: true})
+	c.start, c.end, c.isReverse = start, end, isReverse
+	hasSettled, isContinued := c.startSettled(), true
+	visitSettled := func(nextVersionKey []byte) {
+		c.isVisitingIterator, c.nextVersionKey = c.excerpt == nil, nextVersionKey
+		key, value := c.getSettledEntry()
+		isContinued = visit(Entry{Key: key, Value: value, IsLive: true})
+		c.isVisitingIterator = false
 		hasSettled = isContinued && c.stepSettled()
 	}
 	if usesDelta {
 		c.delta.Scan(c.space, start, end, timestamp, isReverse, func(version disk.Version) bool {
 			for hasSettled {
-				order := bytes.Compare(c.iterator.Key(), version.Key)
+				key, _ := c.getSettledEntry()
+				order := bytes.Compare(key, version.Key)
 				switch {
 				case order == 0 && version.Value == nil:
 					// The key is settled at timestamp, and is visited before the next version.
@@ -183,7 +214,7 @@ func (c *Cursor) ScanLayers(start, end []byte, timestamp uint64, isReverse, uses
 				case order == 0:
 					hasSettled = c.stepSettled()
 				case order < 0 != isReverse:
-					visitSettled()
+					visitSettled(version.Key)
 					continue
 				}
 				break
@@ -193,14 +224,52 @@ func (c *Cursor) ScanLayers(start, end []byte, timestamp uint64, isReverse, uses
 		})
 	}
 	for hasSettled && isContinued && c.delta.Err() == nil {
-		visitSettled()
+		visitSettled(nil)
 	}
 	// Its bounds may be the caller's slices.
 	c.extent = Extent{}
 }
 
+// startSettled moves to the first settled entry within the bounds of the scan.
+func (c *Cursor) startSettled() bool {
+	if c.excerpt != nil {
+		c.excerptReader.Reset(c.excerpt, c.excerptFile.Index, c.start)
+		return c.stepSettled()
+	}
+	c.unread = c.list.ListSettled(c.start, c.end)
+	if c.isReverse {
+		slices.Reverse(c.unread)
+	}
+	return c.enterNextExtent()
+}
+
+func (c *Cursor) getSettledEntry() (key, value []byte) {
+	if c.excerpt != nil {
+		return c.excerptReader.Key, c.excerptReader.Value
+	}
+	return c.iterator.Key(), c.iterator.Value()
+}
+
+// leaveExcerpt moves to the settled entry after the last one of the excerpt.
+func (c *Cursor) leaveExcerpt() bool {
+	_, isComplete := c.excerpt.CountEntries()
+	c.excerpt = nil
+	switch {
+	case isComplete:
+		return false
+	case c.isReverse:
+		c.end = c.excerptReader.Key
+	default:
+		c.start = slices.Concat(c.excerptReader.Key, []byte{0})
+	}
+	return c.startSettled()
+}
+
 // stepSettled moves to the next settled entry of the scan.
 func (c *Cursor) stepSettled() bool {
+	if c.excerpt != nil {
+		return c.excerptReader.Next() || c.leaveExcerpt()
+	}
 	if c.isReverse && c.iterator.Prev() || !c.isReverse && c.iterator.Next() {
 		return true
 	}

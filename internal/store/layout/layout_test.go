@@ -24,7 +24,7 @@ func buildKey(columns ...int) []byte {
 
 func TestFilterHasNoFalseNegativeAtAnySize(t *testing.T) {
 	require.True(t, new(Summary).MayContain(buildKey(1)), "an incomplete summary")
-	for _, keyCount := range []int{1, 5000, 100_000, 400_000} {
+	for _, keyCount := range []int{1, 5000, 100_000, 400_000, 1_600_000} {
 		summary := NewEmptySummary()
 		for id := range keyCount {
 			summary.Add(Entry{Key: buildKey(id, 1), Timestamp: 1})
@@ -39,7 +39,7 @@ func TestFilterHasNoFalseNegativeAtAnySize(t *testing.T) {
 			}
 		}
 		require.Zero(t, falseNegativeCount)
-		require.Equal(t, keyCount == 400_000, summary.isSaturated.Load())
+		require.Equal(t, keyCount == 1_600_000, summary.isSaturated.Load())
 		require.True(t, summary.isSaturated.Load() || falsePositiveCount <= keyCount/40, "%d false positives", falsePositiveCount)
 	}
 }

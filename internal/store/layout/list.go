@@ -166,7 +166,7 @@ type Edit struct {
 
 // Replace puts replacement in place of whatever lies in its interval. If its Delta is nil, the delta
 // is unchanged. With keepsSummaries, the extents that it cuts keep their summaries, which then overcount.
-// Otherwise they need a survey.
+// Otherwise they need a survey, unless that would be long. A merge of so many versions is due anyway, and counts them again.
 func (l *List) Replace(replacement Extent, keepsSummaries bool) Edit {
 	first, limit := l.findIndexes(replacement.Start, replacement.End)
 	removed := l.extents[first:limit]
@@ -174,7 +174,7 @@ func (l *List) Replace(replacement Extent, keepsSummaries bool) Edit {
 		replacement.Delta = deriveSummary(removed...)
 	}
 	cut := func(extent Extent, start, end []byte) Extent {
-		if !keepsSummaries {
+		if !keepsSummaries && !extent.Delta.isLarge() {
 			extent.Delta = deriveSummary(extent)
 		}
 		extent = extent.Clip(start, end)

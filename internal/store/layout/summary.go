@@ -13,9 +13,15 @@ const (
 	// keysPerWord gives a full level 16 bits per key, and 0.5% false positives.
 	keysPerWord     = 4
 	firstLevelWords = 256
+	// A level has levelGrowth times the size of the previous one up to largeLevelWords, and then four times.
 	levelGrowth     = 8
-	// A filter that outgrows a level of maxLevelWords is saturated, and answers "maybe". Its extent is about to be merged.
-	maxLevelWords = 128 << 10
+	largeLevelWords = 16 << 10
+	maxLevelWords   = 128 << 10
+	// A filter that outgrows maxLevelCount levels is saturated, and answers "maybe". They hold the 2.9 million keys that
+	// a busy table can get before the GC watermark permits a merge.
+	maxLevelCount = 9
+	// MaxSurveyedVersionCount is the size above which the parts of an extent keep its summary.
+	MaxSurveyedVersionCount = 64 << 10
 )
 
 var hashSeed = maphash.MakeSeed()
@@ -62,9 +68,9 @@ func (s *Statistics) EstimateShareThrough(timestamp uint64) float64 {
 // filterLevel is a Bloom filter in which a key sets 4 bits of one word. A full level gets a larger successor.
 type filterLevel struct {
 	// The number of words is a power of two.
-	words    []atomic.Uint64
-	previous *filterLevel
-	keyCount int
+	words                        []atomic.Uint64
+	previous                     *filterLevel
+	keyCount, previousLevelCount int
 }
 
 func getMask(hash uint64) uint64 {
@@ -96,6 +102,10 @@ func (s *Summary) MarkComplete() { s.isComplete.Store(true) }
 
 // IsComplete reports whether every version of the extent has been added.
 func (s *Summary) IsComplete() bool { return s.isComplete.Load() }
+
+func (s *Summary) isLarge() bool {
+	return s.IsComplete() && s.GetStatistics().VersionCount > MaxSurveyedVersionCount
+}
 
 // IsEmpty is true only if the extent has no version.
 func (s *Summary) IsEmpty() bool { return s.IsComplete() && s.filter.Load() == nil }
@@ -148,11 +158,13 @@ func (s *Summary) addToFilter(key []byte) {
 	case level == nil:
 		level = &filterLevel{words: make([]atomic.Uint64, firstLevelWords)}
 		s.filter.Store(level)
-	case level.keyCount == maxLevelWords*keysPerWord:
+	case level.keyCount < len(level.words)*keysPerWord:
+	case level.previousLevelCount == maxLevelCount-1:
 		s.isSaturated.Store(true)
 		return
-	case level.keyCount == len(level.words)*keysPerWord:
-		level = &filterLevel{words: make([]atomic.Uint64, len(level.words)*levelGrowth), previous: level}
+	default:
+		words := make([]atomic.Uint64, min(len(level.words)*levelGrowth, max(4*len(level.words), largeLevelWords), maxLevelWords))
+		level = &filterLevel{words: words, previous: level, previousLevelCount: level.previousLevelCount + 1}
 		s.filter.Store(level)
 	}
 	if word, mask := level.getWord(hash), getMask(hash); word.Load()&mask != mask {

@@ -1,8 +1,10 @@
 package merger
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -14,6 +16,9 @@ import (
 	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
 
+// EraseWaitTimeout bounds each wait of an erasure for something that the store does not control.
+const EraseWaitTimeout = time.Minute
+
 // erasure is the state of one Erase.
 type erasure struct {
 	group     *mvcc.Group
@@ -22,6 +27,17 @@ type erasure struct {
 	dropped   *droppedData
 	// initialFiles are the only ones that can have foreign symbols.
 	initialFiles map[*files.File]bool
+	// waitDuration is the time spent in waits since the erasure last reached another key.
+	waitDuration time.Duration
+}
+
+// waitFor sleeps before the next check of condition, or fails after EraseWaitTimeout.
+func (e *erasure) waitFor(ctx context.Context, condition string) error {
+	if e.waitDuration >= EraseWaitTimeout {
+		return fmt.Errorf("waited %s for %s", EraseWaitTimeout, condition)
+	}
+	e.waitDuration += minPlanInterval
+	return wait.Sleep(ctx, minPlanInterval)
 }
 
 // Erase returns once no file in the list of group holds a row that was deleted or replaced at or before timestamp,
@@ -40,7 +56,7 @@ func Erase(ctx context.Context, engine *mvcc.Engine, group *mvcc.Group, settings
 		if !canReadDropped && !slices.ContainsFunc(transactions, func(owner *intents.Transaction) bool { return owner.Record.Snapshot < timestamp }) {
 			break
 		}
-		if err := wait.Sleep(ctx, minPlanInterval); err != nil {
+		if err := e.waitFor(ctx, "the GC watermark and the resolution of older transactions"); err != nil {
 			return err
 		}
 	}
@@ -56,7 +72,7 @@ func Erase(ctx context.Context, engine *mvcc.Engine, group *mvcc.Group, settings
 	return e.visitKeys(func(key []byte) ([]byte, error) {
 		next, isBlocked, err := group.EraseBounds(key)
 		if isBlocked {
-			return key, wait.Sleep(ctx, minPlanInterval)
+			return key, e.waitFor(ctx, "a move or a job")
 		}
 		return next, errors.Join(err, ctx.Err())
 	})
@@ -75,6 +91,9 @@ func (e *erasure) visitKeys(step func(key []byte) (next []byte, err error)) erro
 		next, err := step(start)
 		if err != nil && !errors.Is(err, mvcc.ErrMergeCancelled) {
 			return err
+		}
+		if !bytes.Equal(start, next) {
+			e.waitDuration = 0
 		}
 		start = next
 	}
@@ -110,8 +129,9 @@ func (e *erasure) eraseExtent(ctx context.Context, key []byte) (next []byte, err
 			return extent.End, err
 		}
 	}
-	if hasOldVersions && group.GetMergeHorizon() < min(timestamp, delta.NewestTimestamp) || isInside(*extent, view.FindUnmergeable(extent.Start, extent.End)) {
-		return key, wait.Sleep(ctx, minPlanInterval)
+	horizon := group.GetMergeHorizons().GetHorizon(extent.Start, extent.End)
+	if hasOldVersions && horizon < min(timestamp, delta.NewestTimestamp) || isInside(*extent, view.FindUnmergeable(extent.Start, extent.End)) {
+		return key, e.waitFor(ctx, "the GC watermark, a move or a job")
 	}
 	_, err = group.MergeWithFilter(ctx, extent.Start, extent.End, e.fileBytes, e.dropped.filterEntry)
 	return key, err

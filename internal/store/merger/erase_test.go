@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -85,4 +86,14 @@ func TestEraseWaitsOnlyForJobsThatCanHaveReadErasedRows(t *testing.T) {
 	}
 	require.NoError(t, erase(s.timestamp, 30*time.Second), "the job was still open at the timestamp, so it began later")
 	require.ErrorIs(t, erase(s.timestamp+1, time.Second), context.DeadlineExceeded, "the job may have ended before the timestamp")
+}
+
+func TestEraseFailsIfTheWatermarkIsNeverLogged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newTestStore(t, 1<<30)
+		request := &storepb.EraseRequest{DroppedFields: []*storepb.DroppedFields{{IndexId: 1, Positions: []uint32{0}}}}
+		ctx, cancel := context.WithTimeout(t.Context(), 2*EraseWaitTimeout)
+		defer cancel()
+		require.ErrorContains(t, Erase(ctx, s.engine, s.group, s.settings, s.timestamp+1, request), "for the GC watermark")
+	})
 }

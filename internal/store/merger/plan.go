@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/pacing"
 	"ordex.invalid/ordex.git/internal/data/segment"
-	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/files"
 	"ordex.invalid/ordex.git/internal/store/layout"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
@@ -57,10 +57,10 @@ type plan struct {
 	isMostlyUnused map[*files.File]bool
 }
 
-func (p *plan) addGroup(group *mvcc.Group, idleTimestamp uint64, pacer *disk.TaskPacer) {
+func (p *plan) addGroup(group *mvcc.Group, idleTimestamp uint64, pacer *pacing.Task) {
 	view := group.AcquireView()
 	defer view.Release()
-	horizon := group.GetMergeHorizon()
+	horizons := group.GetMergeHorizons()
 	var mergeEnd []byte
 	for _, extent := range slices.Backward(view.Extents()) {
 		pacer.PauseIfDue()
@@ -69,11 +69,12 @@ func (p *plan) addGroup(group *mvcc.Group, idleTimestamp uint64, pacer *disk.Tas
 		p.deltaBytes += c.delta.Bytes
 		p.usedBytes[extent.File] += c.settled.Size
 		isDamaged := extent.File != nil && extent.File.GetDamage() != nil
-		if isDamaged || c.settled.Size >= p.FileBytes/layout.SmallFileShare {
+		if isDamaged || c.settled.Size >= p.FileBytes/layout.SmallFileShare || horizons.AwaitsResolution(extent.Start, extent.End) {
 			mergeEnd = extent.Start
 		}
 		if !isDamaged && !isInside(extent, view.FindUnmergeable(extent.Start, extent.End)) {
-			c.mergeableShare, c.isIdle = c.delta.EstimateShareThrough(horizon), c.delta.NewestTimestamp <= idleTimestamp
+			c.mergeableShare = c.delta.EstimateShareThrough(horizons.GetHorizon(extent.Start, c.mergeEnd))
+			c.isIdle = c.delta.NewestTimestamp <= idleTimestamp
 		}
 		if !extent.Delta.IsEmpty() || extent.File != nil && c.settled.Size < extent.File.Size()/2 {
 			p.candidates = append(p.candidates, c)

@@ -6,6 +6,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/segment"
+	"ordex.invalid/ordex.git/internal/store/layout"
 )
 
 // checkExtents refuses logged extents that are malformed.
@@ -50,11 +51,7 @@ func (c *command) listExtents(extents []*storepb.Extent) {
 	for _, encoded := range extents {
 		extent := c.group.engine.acquireExtent(encoded)
 		c.acquired = append(c.acquired, extent.File)
-		edit := c.getList().Replace(extent, false)
-		c.group.cancelMerge(edit.Removed...)
-		c.editList(edit)
-		c.group.settledIndex = c.position.Index
-		c.hasNewData = true
+		c.replaceRows(c.getList().Replace(extent, false))
 	}
 }
 
@@ -64,7 +61,13 @@ func (c *command) clearSpan(span *storepb.Span) {
 	if c.getList().DeltaMayOverlap(span.Start, span.End) {
 		c.batch.DeleteVersions(c.group.getSpace(spaceVersions), span.Start, span.End)
 	}
-	edit := c.getList().Clear(span.Start, span.End)
+	c.replaceRows(c.getList().Clear(span.Start, span.End))
+}
+
+// replaceRows is editList for an edit that changes the rows of the group.
+func (c *command) replaceRows(edit layout.Edit) {
+	c.group.newestCache.beginChange()
+	c.group.invalidateCachedVersions()
 	c.group.cancelMerge(edit.Removed...)
 	c.editList(edit)
 	c.group.settledIndex = c.position.Index

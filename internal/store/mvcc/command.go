@@ -4,17 +4,19 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/bytepool"
+	"ordex.invalid/ordex.git/internal/base/invariant"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/files"
 	"ordex.invalid/ordex.git/internal/store/intents"
 	"ordex.invalid/ordex.git/internal/store/layout"
+	"ordex.invalid/ordex.git/internal/store/widerows"
 )
 
 // retainedWriteCount is the capacity above which an idle group releases its buffers.
@@ -36,8 +38,11 @@ type command struct {
 	// isSampled makes the writes count as load. Only the proposer's replica samples them.
 	isSampled bool
 
-	writes []storepb.Write
-	name   []byte
+	// packedWrites, unless nil, has the bytes of writes.
+	packedWrites *bytepool.Buffer
+	writes       []storepb.Write
+	name         []byte
+	captured     pendingRecord
 	effects
 }
 
@@ -52,6 +57,9 @@ type effects struct {
 }
 
 func (c *command) apply(entry *replication.Entry) error {
+	rowBytes := c.estimateRowBytes(entry.Data)
+	reservation := c.group.engine.WideRows.Reserve(rowBytes)
+	defer reservation.Release()
 	c.position, c.isSampled = entry.Position, entry.HasProposer
 	c.effects = effects{}
 	c.intents.Begin(entry.Position.Index)
@@ -59,10 +67,17 @@ func (c *command) apply(entry *replication.Entry) error {
 	var err error
 	if len(entry.Data) > 0 {
 		outcome, err = c.execute(CommandKind(entry.Data[0]), entry.Data[1:])
+		c.endCapture()
 		c.cursor.Close()
 	}
 	if err == nil {
 		err = c.commit()
+	}
+	if err == nil && rowBytes >= widerows.MinBytes {
+		err = c.batch.FlushIfOversized()
+	}
+	if invariant.IsShared() && err == nil {
+		c.assertSameOutcome(outcome)
 	}
 	clear(c.writes)
 	if cap(c.writes) > retainedWriteCount {
@@ -76,24 +91,42 @@ func (c *command) apply(entry *replication.Entry) error {
 		outcome.Term, outcome.Index = entry.Position.Term, entry.Position.Index
 		entry.Result = appendMessage(nil, outcome)
 	}
+	c.packedWrites.Release()
+	c.packedWrites = nil
 	return err
+}
+
+// estimateRowBytes returns the size of the widest row that applying data is expected to copy.
+func (c *command) estimateRowBytes(data []byte) int {
+	if len(data) == 0 || CommandKind(data[0]) == CommandPrepare {
+		return len(data)
+	}
+	// Other commands may resolve, undo or checkpoint earlier prepares.
+	return max(len(data), c.group.intents.GetWidestPrepareBytes())
 }
 
 // execute adds the command's writes to the batch, or returns a refusal before adding any.
 func (c *command) execute(kind CommandKind, request []byte) (*storepb.Outcome, error) {
 	switch kind {
 	case CommandPrepare:
-		return decodeAndRun(request, c.prepare), nil
+		return c.decodeAndPrepare(request), nil
 	case CommandResolve, CommandResolveInKeyOrder:
 		return decodeAndRun(request, func(decoded *storepb.ResolveRequest) *storepb.Outcome {
+			if decoded.FoldTerm != c.position.Term {
+				decoded.Folds = nil
+			}
 			return &storepb.Outcome{Unfinished: c.intents.Resolve(decoded, kind == CommandResolveInKeyOrder)}
 		}), nil
 	case CommandUndo:
 		return decodeAndRun(request, c.undo), nil
+	case CommandLogLocks:
+		return decodeAndRun(request, c.logLocks), nil
 	case CommandBackfill:
 		return decodeAndRun(request, c.backfill), nil
 	case CommandCollectGarbage:
 		return decodeAndRun(request, c.raiseWatermark), nil
+	case CommandSetCapture:
+		return decodeAndRun(request, c.setCapture), nil
 	case CommandBeginExport:
 		return decodeAndRun(request, c.beginExport), nil
 	case CommandFreeze:
@@ -102,6 +135,8 @@ func (c *command) execute(kind CommandKind, request []byte) (*storepb.Outcome, e
 		return decodeAndRun(request, c.attach), nil
 	case CommandImport, CommandImportFiles:
 		return decodeAndRun(request, c.importVersions), nil
+	case CommandRecover:
+		return decodeAndRun(request, c.recoverGroup), nil
 	case CommandFinishMove:
 		return decodeAndRun(request, c.finishMove), nil
 	}
@@ -135,6 +170,15 @@ func (c *command) getCursor() *disk.Cursor {
 	return &c.cursor
 }
 
+// deleteRecords removes the records in [start, end). A range tombstone slows all reads until it is compacted, so an empty interval gets none.
+func (c *command) deleteRecords(spaceKind byte, start, end []byte) {
+	space := c.group.getSpace(spaceKind)
+	c.getCursor().ScanRecords(space, start, end, func(_, _ []byte) bool {
+		c.batch.DeleteRecords(space, start, end)
+		return false
+	})
+}
+
 // editState returns the state that the command will store.
 func (c *command) editState() *storepb.GroupState {
 	if c.state == nil {
@@ -159,11 +203,13 @@ func (c *command) commit() error {
 			return err
 		}
 	}
+	group.newestCache.endChange()
 	engine.unlisted.add(c.unlisted)
 	c.intents.Publish()
 	if c.hasNewData || group.intents.HasSpilled() {
 		group.markChanged()
 	}
+	group.deletedSpans.EndChange()
 	group.publishApplied(c.position)
 	c.intents.End()
 	c.effects = effects{}
@@ -174,6 +220,9 @@ func (c *command) commit() error {
 // Entries that change only memory do not call it, so most prepares are resolved without being stored.
 func (c *command) commitBatch(position replication.Position) error {
 	group := c.group
+	if group.intents.HasSpilled() {
+		group.engine.db.RecordSpilledIntents()
+	}
 	c.intents.WriteCheckpoint()
 	group.checkpointed = position
 	group.newestTimestamp.Store(group.intents.GetNewestTimestamp())
@@ -185,11 +234,14 @@ func (c *command) commitBatch(position replication.Position) error {
 // putVersion stores a committed write, and records it for the moves that include it.
 func (c *command) putVersion(write storepb.Write, timestamp uint64) {
 	group := c.group
-	version := layout.Entry{Key: write.Key, Value: write.Value, Timestamp: timestamp, IsLive: write.Kind.HasValue()}
+	version := layout.Entry{Key: write.Key, Value: write.Value, Timestamp: timestamp, IsLive: write.Kind.HasValue(), IsReinserted: write.Kind == storepb.Reinsert}
 	c.addToDelta(version)
 	if move := findMove(group.state, write.Key); move != nil && move.Move.SourceGroupId == group.id {
+		if invariant.Enabled {
+			assertNotDrained(move, write.Key)
+		}
 		c.name = append(appendUint64s(c.name[:0], move.Move.Id, timestamp), write.Key...)
-		c.batch.PutRecord(group.getSpace(spaceRemainder), c.name, slices.Concat(version.GetHeader(), write.Value))
+		c.batch.PutWideRecord(group.getSpace(spaceRemainder), c.name, version.GetHeader(), write.Value)
 	}
 }
 
@@ -197,6 +249,10 @@ func (c *command) putVersion(write storepb.Write, timestamp uint64) {
 func (c *command) addToDelta(version layout.Entry) {
 	c.batch.PutVersion(c.group.getSpace(spaceVersions), version.Key, version.Timestamp, version.GetHeader(), version.Value)
 	c.getList().Find(version.Key).Delta.Add(version)
+	c.group.updateCachedVersion(version)
+	if version.IsLive {
+		c.group.deletedSpans.RemoveKey(version.Key)
+	}
 	if c.group.merge != nil {
 		c.group.merge.recordVersion(version)
 	}

@@ -2,7 +2,10 @@ package mvcc
 
 import (
 	"bytes"
+	"crypto/sha512"
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -178,4 +181,43 @@ func TestReplicaSnapshotNeedsItsFiles(t *testing.T) {
 	require.Equal(t, "old", s.get(1, 2, settledKey))
 	s.copyGroup(source, 1)
 	require.Equal(t, []string{"old", "recent"}, []string{s.get(1, 3, settledKey), s.get(1, 3, buildKey(1, 2))})
+}
+
+func TestSmallSpansOfAMoveShareOneFile(t *testing.T) {
+	const rowCount, stride = 2000, 200
+	s, move := newTestStore(t, intents.DefaultLimits), buildMove(1, 1, 2)
+	getValue := func(row int) string { return fmt.Sprintf("%x", sha512.Sum512(buildKey(1, row))) }
+	var writes []storepb.Write
+	for row := 0; row < rowCount; row += 2 {
+		writes = append(writes, newPut(buildKey(1, row), getValue(row)))
+	}
+	s.commit(1, 2, writes...)
+	s.settle(1, 2)
+	move.Spans = nil
+	for row := 0; row < rowCount; row += stride {
+		// The second span has no row.
+		move.Spans = append(move.Spans, &storepb.Span{Start: buildKey(1, row), End: buildKey(1, row+4)}, &storepb.Span{Start: buildKey(1, row+7), End: buildKey(1, row+8)})
+	}
+	// The delta of the first span fills several requests while small extents wait for their file.
+	const recentCount = 300
+	recentValue := strings.Repeat("v", 3*exportChunkBytes/recentCount)
+	writes = nil
+	for index := range recentCount {
+		writes = append(writes, newPut(buildKey(1, 1, index), recentValue))
+	}
+	s.commit(1, 3, writes...)
+	s.runMove(move, 3)
+	for _, write := range writes {
+		require.True(t, s.get(2, 3, write.Key) == recentValue, "key %x", write.Key)
+	}
+	require.Len(t, s.getGroup(2).list.ListFiles(), 1)
+	require.NotEqual(t, s.getGroup(1).list.ListFiles()[0].Checksum, s.getGroup(2).list.ListFiles()[0].Checksum)
+	for row := 0; row < rowCount; row += 2 {
+		ownerID := uint32(1)
+		if row%stride < 4 {
+			ownerID = 2
+		}
+		require.Equal(t, getValue(row), s.get(ownerID, 3, buildKey(1, row)))
+		require.Equal(t, "absent", s.get(3-ownerID, 3, buildKey(1, row)))
+	}
 }

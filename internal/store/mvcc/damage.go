@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/replication"
+	"ordex.invalid/ordex.git/internal/store/files"
 )
 
 // IsHalted implements replication.HaltingStateMachine.
@@ -47,6 +48,9 @@ func (e *Engine) ListDeltaDamage() map[uint32]error { return e.db.ListDamage() }
 // ListDamage returns the errors of the group's damaged files, and their checksums.
 func (g *Group) ListDamage() (checksums [][]byte, damage error) {
 	damage = g.checkHalted()
+	if !files.HasSeenDamage() {
+		return nil, damage
+	}
 	for _, extent := range g.view.Load().Extents() {
 		if file := extent.File; file != nil && file.GetDamage() != nil {
 			checksums = append(checksums, file.Checksum[:])

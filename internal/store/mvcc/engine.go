@@ -9,6 +9,8 @@ import (
 	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/files"
 	"ordex.invalid/ordex.git/internal/store/intents"
+	"ordex.invalid/ordex.git/internal/store/rowcache"
+	"ordex.invalid/ordex.git/internal/store/widerows"
 )
 
 // maxGroupID bounds the table of groups.
@@ -16,8 +18,18 @@ const maxGroupID = 1 << 22
 
 // Engine holds the groups of one store. It is safe for concurrent use.
 type Engine struct {
+	// slowDeltaEndTime is the monotonic.Instant until which a read of the delta is expected to wait for a file.
+	slowDeltaEndTime atomic.Int64
+
 	// IntentMemory is shared by all groups.
 	IntentMemory intents.Memory
+	// WideRows is set before the first command.
+	WideRows *widerows.Budget
+	// RefreshCache, unless nil, gets each file that a merge has installed. It is set before the first merge.
+	RefreshCache func(file *files.File, pace func(byteCount int) error) error
+	// NewestVersions, unless nil, holds the records of each group's newestCache. It is set before the first command.
+	NewestVersions      *rowcache.Cache
+	lastCacheGeneration atomic.Uint64
 
 	db            *disk.DB
 	files         *files.Directory

@@ -212,7 +212,7 @@ func TestMeasureCountsIntentsAndSplitsBetweenPrefixes(t *testing.T) {
 
 	var writtenKeys, writtenBytes uint64
 	for _, sample := range s.engine.TakeLoadReport().Samples {
-		require.True(t, containsKey(wholeIndex, sample.Key))
+		require.True(t, ContainsKey(wholeIndex, sample.Key))
 		writtenKeys, writtenBytes = writtenKeys+sample.WrittenKeys, writtenBytes+sample.WrittenBytes
 	}
 	require.Equal(t, []uint64{280, 2800}, []uint64{writtenKeys, writtenBytes})

@@ -1,11 +1,13 @@
 package mvcc
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/store/disk"
@@ -19,6 +21,8 @@ const (
 	exportFileBytes  = 12 << 20
 	// A part of a file below this fraction of it is sent as a new file.
 	rewrittenFileShare = 4
+	// Such parts below smallExtentBytes share a file, since each file costs syncs on four stores.
+	smallExtentBytes = 256 << 10
 )
 
 // ErrStaleMove means that the group has finished, cancelled or never begun a move, or lacks its freeze.
@@ -35,12 +39,16 @@ type exporter struct {
 	// fileBytes is the size of the files of request, and rewritten has those that were written for it.
 	fileBytes int64
 	rewritten []*files.File
+	// smallExtents belong to request, and wait for their shared file.
+	smallExtents []layout.Extent
 }
 
 // Export passes the files and versions of an outgoing move to send, in at least one request, which is valid, and
 // keeps its files, until send returns. With isRemainder it passes only the versions written since CommandBeginExport.
 func (g *Group) Export(ctx context.Context, move *storepb.Move, isRemainder bool, send func(*storepb.ImportRequest) error) error {
 	e := &exporter{group: g, pacer: g.engine.newScanPacer(ctx), send: send}
+	// Writers wait for the remainder.
+	e.pacer.task.IsUrgent = isRemainder
 	e.view, _ = g.openView(&e.delta)
 	defer e.close()
 	if state := findMoveByID(e.view.state, move.Id); state == nil || isRemainder && (!state.IsFrozen || len(state.DrainingIds) > 0) {
@@ -66,6 +74,7 @@ func (e *exporter) close() {
 }
 
 func (e *exporter) flush() error {
+	slices.SortFunc(e.request.Extents, func(a, b *storepb.Extent) int { return bytes.Compare(a.Start, b.Start) })
 	err := e.send(e.request)
 	files.ReleaseAll(e.rewritten)
 	e.request.Versions, e.request.Extents = e.request.Versions[:0], nil
@@ -81,6 +90,12 @@ func (e *exporter) addView() (err error) {
 				return err
 			}
 		}
+	}
+	// A rewrite moves e.delta, so none may run during the following scans.
+	if err := e.rewriteSmallExtents(); err != nil {
+		return err
+	}
+	for _, span := range e.request.Move.Spans {
 		e.delta.ScanVersions(e.group.getSpace(spaceVersions), span.Start, span.End, func(stored disk.Version) bool {
 			version := layout.DecodeVersion(stored)
 			err = errors.Join(e.pacer.step(version.Size()), e.addVersion(version))
@@ -112,22 +127,63 @@ func (e *exporter) addVersion(version layout.Entry) (err error) {
 	return err
 }
 
-func (e *exporter) addExtent(extent layout.Extent) (err error) {
-	if extent.EstimateSettled().Size <= extent.File.Size()/rewrittenFileShare {
-		extent.File, _, err = e.group.engine.writeFile(&e.pacer, func(builder *layout.FileBuilder) ([]byte, error) {
-			var cursor layout.Cursor
-			cursor.Reset(e.view.List, &e.delta, e.group.getSpace(spaceVersions))
-			return builder.AddMerged(&cursor, extent, 0, math.MaxInt64, e.pacer.step)
-		})
-		if extent.File == nil {
+func (e *exporter) addExtent(extent layout.Extent) error {
+	size := extent.EstimateSettled().Size
+	switch {
+	case size > extent.File.Size()/rewrittenFileShare:
+		size = extent.File.Size()
+		e.request.Extents = append(e.request.Extents, extent.Encode())
+	case size < smallExtentBytes:
+		e.smallExtents = append(e.smallExtents, extent)
+	default:
+		if err := e.rewriteExtents(extent); err != nil {
 			return err
 		}
-		e.rewritten = append(e.rewritten, extent.File)
 	}
-	e.request.Extents = append(e.request.Extents, extent.Encode())
-	e.fileBytes += extent.File.Size()
-	if e.fileBytes >= exportFileBytes {
-		return e.flush()
+	e.fileBytes += size
+	if e.fileBytes < exportFileBytes {
+		return nil
+	}
+	if err := e.rewriteSmallExtents(); err != nil {
+		return err
+	}
+	return e.flush()
+}
+
+func (e *exporter) rewriteSmallExtents() error {
+	extents := e.smallExtents
+	e.smallExtents = nil
+	return e.rewriteExtents(extents...)
+}
+
+// rewriteExtents adds extents, which ascend, to the request with one new file that has only their entries.
+func (e *exporter) rewriteExtents(extents ...layout.Extent) error {
+	var nonEmpty []layout.Extent
+	file, _, err := e.group.engine.writeFile(&e.pacer, func(builder *layout.FileBuilder) ([]byte, error) {
+		var cursor layout.Cursor
+		cursor.Reset(e.view.List, &e.delta, e.group.getSpace(spaceVersions))
+		for _, extent := range extents {
+			hasEntries := false
+			_, err := builder.AddMerged(&cursor, extent, 0, math.MaxInt64, func(byteCount int) error {
+				hasEntries = true
+				return e.pacer.step(byteCount)
+			})
+			if err != nil {
+				return nil, err
+			}
+			if hasEntries {
+				nonEmpty = append(nonEmpty, extent)
+			}
+		}
+		return nil, nil
+	})
+	if file == nil {
+		return err
+	}
+	e.rewritten = append(e.rewritten, file)
+	for _, extent := range nonEmpty {
+		extent.File = file
+		e.request.Extents = append(e.request.Extents, extent.Encode())
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package mvcc
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,6 +13,8 @@ import (
 
 // The kinds of a group's spaces. Package intents has more. docs/internals/storage.md describes their contents.
 const (
+	// spaceChanges is the change log: commit timestamp, log term, log index, record number -> packed changes.
+	spaceChanges = 'c'
 	// spaceRemainder has the versions written to outgoing spans: move ID, timestamp, key -> value.
 	spaceRemainder = 'd'
 	// spaceExtents has the extents with a file: start -> Extent.
@@ -91,6 +92,9 @@ const (
 	// CommandResolveInKeyOrder is CommandResolve with another order, and so other steps, for spilled intents.
 	CommandResolveInKeyOrder CommandKind = 9  // ResolveRequest
 	CommandUndo              CommandKind = 10 // UndoRequest
+	CommandLogLocks          CommandKind = 20 // LogLocksRequest
+	CommandSetCapture        CommandKind = 26 // CaptureSettings
+	CommandRecover           CommandKind = 29 // RecoverRequest
 
 	// These commands name files (I22).
 	CommandAttach      CommandKind = replication.MinFileCommand     // AttachRequest
@@ -104,7 +108,10 @@ func EncodeCommand(kind CommandKind, request proto.Message) []byte {
 
 // WrapCommand is EncodeCommand for a request that is already encoded.
 func WrapCommand(kind CommandKind, request []byte) []byte {
-	return slices.Concat([]byte{byte(kind)}, request)
+	// A leader appends its decisions to a prepare, which must not copy a large one.
+	const maxSpareBytes = 1 << 10
+	command := make([]byte, 0, 1+len(request)+min(len(request)/16, maxSpareBytes))
+	return append(append(command, byte(kind)), request...)
 }
 
 // appendMessage encodes a message. That fails only for invalid UTF-8, which no message here has.

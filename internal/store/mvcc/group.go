@@ -5,6 +5,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/replication"
@@ -31,7 +32,8 @@ type Group struct {
 	// publishMutex orders changes of applied with ListTransactions.
 	publishMutex sync.Mutex
 
-	intents intents.Table
+	intents     intents.Table
+	newestCache newestCache
 
 	id     uint32
 	engine *Engine
@@ -44,6 +46,9 @@ type Group struct {
 	// state and list are those of view. They are replaced, never modified.
 	state *storepb.GroupState
 	list  *layout.List
+	// cacheGeneration and deletedSpans are those of the next view.
+	cacheGeneration uint64
+	deletedSpans    *layout.DeletedSpans
 	// merge is the running merge, or nil.
 	merge *merge
 	// Whatever the entries above settledIndex did to a key is still in the delta.
@@ -72,11 +77,19 @@ func (g *Group) Apply(entries []replication.Entry) error {
 	defer g.applyMutex.Unlock()
 	for index := range entries {
 		entry := &entries[index]
-		if err := g.command.apply(entry); err != nil {
+		if err := g.applyAndCharge(entry); err != nil {
 			return fmt.Errorf("apply entry %v of group %d: %w", entry.Position, g.id, err)
 		}
 	}
 	return nil
+}
+
+// applyAndCharge counts a large entry as bulk work. It never waits, since readers wait for it.
+func (g *Group) applyAndCharge(entry *replication.Entry) error {
+	if len(entry.Data) > g.engine.limits.SmallPrepareBytes || len(entry.Data) > 0 && CommandKind(entry.Data[0]) != CommandPrepare && g.HasLargePrepares() {
+		defer func(startTime time.Time) { g.engine.db.Pacing.Charge(time.Since(startTime)) }(time.Now())
+	}
+	return g.command.apply(entry)
 }
 
 // MakeDurable flushes the memtable, unless an earlier flush included position.

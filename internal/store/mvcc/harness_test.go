@@ -24,6 +24,7 @@ import (
 	"ordex.invalid/ordex.git/internal/store/files"
 	"ordex.invalid/ordex.git/internal/store/intents"
 	"ordex.invalid/ordex.git/internal/store/reads"
+	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
 
 var testLimits = reads.Limits{KeyCount: 1 << 20, DataBytes: 1 << 20}
@@ -90,8 +91,11 @@ func (s *testStore) open() {
 	require.NoError(s.t, err)
 	s.engine, err = OpenEngine(s.db, s.files)
 	require.NoError(s.t, err)
+	s.engine.NewestVersions, err = rowcache.New(1)
+	require.NoError(s.t, err)
 	s.engine.installLimits = installLimits{survivorBytes: 200, pointDeletionCount: 3}
 	s.engine.limits = s.limits
+	s.engine.RefreshCache = s.caches.RefreshRows
 	s.reader = s.newReader()
 }
 
@@ -104,6 +108,7 @@ func (s *testStore) close() {
 	require.NoError(s.t, s.files.Close())
 	require.NoError(s.t, s.db.Close())
 	require.NoError(s.t, s.caches.Close())
+	require.NoError(s.t, s.engine.NewestVersions.Close())
 }
 
 func (s *testStore) crash() {

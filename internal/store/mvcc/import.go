@@ -71,11 +71,11 @@ func (c *command) checkImport(request *storepb.ImportRequest) ([]layout.Entry, *
 	}
 	spans := request.Move.Spans
 	versions, ok := decodeVersions(request.Versions)
-	if !ok || slices.ContainsFunc(versions, func(version layout.Entry) bool { return !containsKey(spans, version.Key) }) {
+	if !ok || slices.ContainsFunc(versions, func(version layout.Entry) bool { return !ContainsKey(spans, version.Key) }) {
 		return nil, refuseInvalid("the imported versions are malformed or outside the spans of the move")
 	}
 	for _, extent := range request.Extents {
-		if !containsKey(spans, extent.Start) || bytes.Compare(extent.End, findSpanAtOrAfter(spans, extent.Start).End) > 0 {
+		if !ContainsKey(spans, extent.Start) || bytes.Compare(extent.End, findSpanAtOrAfter(spans, extent.Start).End) > 0 {
 			return nil, refuseInvalid("an imported extent is outside the spans of the move")
 		}
 	}

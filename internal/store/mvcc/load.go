@@ -54,10 +54,10 @@ func (r *reservoir) take(visit func(groupID uint32, key []byte, keyCount, weight
 }
 
 // RecordReads implements reads.Source.
-func (e *Engine) RecordReads(groupID uint32, key []byte, itemCount uint64) {
+func (e *Engine) RecordReads(groupID uint32, key []byte, keyCount uint64) {
 	e.load.mutex.Lock()
 	defer e.load.mutex.Unlock()
-	e.load.reads.add(groupID, itemCount, itemCount, func() []byte { return key })
+	e.load.reads.add(groupID, keyCount, keyCount, func() []byte { return key })
 }
 
 func (s *loadSampler) recordWrites(groupID uint32, writes []storepb.Write) {

@@ -38,7 +38,7 @@ func (c *command) getNewestVersion(key []byte) layout.Entry {
 	case len(c.writes) >= ascendingLookupCount:
 		return layout.DecodeVersion(c.getCursor().GetNewestAscending(space, key))
 	}
-	return layout.DecodeVersion(c.getCursor().GetVersion(space, key, disk.MaxTimestamp))
+	return layout.DecodeVersion(c.getCursor().PeekNewest(space, key))
 }
 
 // isSettled reports whether a file has key, which has no version in the delta.
@@ -81,11 +81,11 @@ func (g *Group) CheckInserts(ctx context.Context, packed []byte, findSettled fun
 	view, applied := g.openView(&delta)
 	defer view.Release()
 	var existing, unchanged [][]byte
-	pacer := g.engine.newScanPacer(ctx)
+	pacer := g.engine.newUrgentScanPacer(ctx)
 	for key := range listInsertedKeys(packed) {
 		var version layout.Entry
 		if intents.IsValidKey(key) && view.Find(key).Delta.MayContain(key) {
-			version = layout.DecodeVersion(delta.GetVersion(g.getSpace(spaceVersions), key, disk.MaxTimestamp))
+			version = layout.DecodeVersion(delta.PeekNewest(g.getSpace(spaceVersions), key))
 		}
 		if version.IsLive {
 			existing = append(existing, key)

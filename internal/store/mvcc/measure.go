@@ -33,7 +33,7 @@ type weights = iter.Seq2[[]byte, weight]
 // as entries, so that a load is measured in full as soon as it has committed. Large files are estimated
 // from their indexes, and an unsettled update of one of their rows counts twice.
 func (g *Group) Measure(ctx context.Context, request *storepb.MeasureRequest) (*storepb.MeasureReply, error) {
-	reply, pacer := &storepb.MeasureReply{}, g.engine.newScanPacer(ctx)
+	reply, pacer := &storepb.MeasureReply{}, g.engine.newUrgentScanPacer(ctx)
 	for _, span := range request.Spans {
 		if err := checkSpan(span.Start, span.End); err != nil {
 			return nil, err

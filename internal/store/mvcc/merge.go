@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
@@ -34,15 +35,6 @@ type merge struct {
 	// The versions of the current part's hotKey go directly into resultDelta.
 	hotKey      []byte
 	resultDelta *layout.Summary
-}
-
-// GetMergeHorizon returns the highest timestamp at which no version can be added any more, and no read can start below.
-func (g *Group) GetMergeHorizon() uint64 {
-	horizon := g.GetGCWatermark()
-	for _, transaction := range g.intents.ListTransactions() {
-		horizon = min(horizon, transaction.Record.Snapshot)
-	}
-	return horizon
 }
 
 // FindUnmergeable returns the first span that overlaps [start, end) and must stay as it is, or nil. Those are
@@ -84,6 +76,7 @@ func (g *Group) MergeWithFilter(ctx context.Context, start, end []byte, fileByte
 	var delta disk.Cursor
 	defer delta.Close()
 	m := &merge{group: g, start: start, partStart: start, end: end, pacer: g.engine.newScanPacer(ctx)}
+	m.pacer.task.IsUrgent = g.engine.db.HasPagesInDelta()
 	view, err := m.begin(&delta)
 	if view == nil {
 		return m.end, err
@@ -95,19 +88,28 @@ func (g *Group) MergeWithFilter(ctx context.Context, start, end []byte, fileByte
 		builder.Filter = filter
 		return builder.AddMerged(&cursor, layout.Extent{Start: start, End: m.end}, m.horizon, fileBytes, m.pace)
 	})
+	hadCachedRecords := slices.ContainsFunc(view.FindSpan(start, m.end), func(extent layout.Extent) bool {
+		return extent.File != nil && extent.File.GetCachedRecordBound() > 0
+	})
 	delta.Close()
 	view.Release()
 	if err != nil {
 		return nil, err
 	}
 	defer files.ReleaseAll([]*files.File{file})
-	return next, m.install(layout.Extent{Start: start, End: next, File: file, Delta: layout.NewEmptySummary()})
+	err = m.install(layout.Extent{Start: start, End: next, File: file, Delta: layout.NewEmptySummary()})
+	if err == nil && file != nil && hadCachedRecords && g.engine.RefreshCache != nil {
+		// The merge is complete, and a failure costs only cache misses.
+		_ = g.engine.RefreshCache(file, m.pacer.step)
+	}
+	return next, err
 }
 
 // writeFile returns a reference to a durable file with the entries that fill adds, or nil if there are none.
 func (e *Engine) writeFile(pacer *scanPacer, fill func(*layout.FileBuilder) (end []byte, err error)) (*files.File, []byte, error) {
 	builder := layout.NewFileBuilder(e.files, pacer.task.PauseIfDue)
 	defer builder.Abort()
+	builder.WideRows = e.WideRows
 	end, err := fill(builder)
 	if err != nil {
 		return nil, nil, err
@@ -133,7 +135,7 @@ func (m *merge) begin(delta *disk.Cursor) (*View, error) {
 		m.end = isolated.End
 		return nil, g.commitEdit(g.list.Replace(isolated, false))
 	}
-	m.horizon, m.appliedIndex = g.GetMergeHorizon(), g.GetAppliedPosition().Index
+	m.horizon, m.appliedIndex = g.GetMergeHorizons().GetHorizon(m.start, m.end), g.GetAppliedPosition().Index
 	g.merge = m
 	view, _ := g.openView(delta)
 	return view, nil
@@ -200,7 +202,7 @@ func (g *Group) Survey(ctx context.Context, key []byte) (err error) {
 	extent := g.list.Find(key)
 	delta.Open(g.engine.db, disk.CheckView)
 	g.applyMutex.Unlock()
-	pacer := g.engine.newScanPacer(ctx)
+	pacer := g.engine.newUrgentScanPacer(ctx)
 	delta.ScanVersions(g.getSpace(spaceVersions), extent.Start, extent.End, func(stored disk.Version) bool {
 		version := layout.DecodeVersion(stored)
 		extent.Delta.Add(version)

@@ -19,7 +19,7 @@ type installLimits struct {
 	surveyedCount int64
 }
 
-var defaultInstallLimits = installLimits{survivorBytes: 64 << 10, pointDeletionCount: 512, surveyedCount: 64 << 10}
+var defaultInstallLimits = installLimits{survivorBytes: 64 << 10, pointDeletionCount: 512, surveyedCount: layout.MaxSurveyedVersionCount}
 
 // mergePart describes the delta of the next part of a merge. Its versions at or below the horizon are
 // merged, and the others survive.
@@ -102,6 +102,10 @@ func (m *merge) readPart(result layout.Extent) (*mergePart, error) {
 		err = m.pace(version.Size())
 		return err == nil
 	})
+	for index := 0; index < len(part.merged) && delta.HasSkippedChunks(); index++ {
+		version := &part.merged[index]
+		version.valueBytes = max(version.valueBytes, delta.MeasureChunks(g.getSpace(spaceVersions), version.key, version.timestamp))
+	}
 	return part, errors.Join(err, delta.Err())
 }
 

@@ -11,7 +11,9 @@ import (
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/segment"
+	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/intents"
+	"ordex.invalid/ordex.git/internal/store/layout"
 	"ordex.invalid/ordex.git/internal/store/reads"
 )
 
@@ -63,6 +65,34 @@ func (m *model) checkRead() {
 	}
 	if m.random.IntN(2) == 0 {
 		store.reader.ReleaseViews()
+	}
+}
+
+// checkNewestVersions compares what a lock table reads, mostly from the cache, with the stored versions.
+func (m *model) checkNewestVersions() {
+	for _, group := range []*Group{m.leader.getGroup(1), m.follower.getGroup(m.owner)} {
+		var delta disk.Cursor
+		delta.Open(group.engine.db, disk.CheckView)
+		var stored layout.Cursor
+		stored.Reset(group.list, &delta, group.getSpace(spaceVersions))
+		for text := range m.history {
+			key := []byte(text)
+			state, err := KeyReader{Group: group, MayBlock: true, ReadsValues: true}.ReadKey(key, false)
+			require.NoError(m.t, err)
+			// The delta's filter usually hides an outdated record.
+			if cached, isFound := group.view.Load().findCachedVersion(key); isFound {
+				state.Entry = cached
+			}
+			if state.Timestamp == 0 {
+				require.Nil(m.t, delta.PeekNewest(group.getSpace(spaceVersions), key).Value)
+			} else if len(group.intents.AppendHolders(nil, key, intents.LockFilter{})) == 0 {
+				expected := stored.Get(key, disk.MaxTimestamp)
+				require.Equal(m.t, expected.IsLive, state.IsLive)
+				require.True(m.t, bytes.Equal(expected.Value, state.Value))
+				require.Equal(m.t, max(expected.Timestamp, m.watermark), max(state.Timestamp, m.watermark))
+			}
+		}
+		delta.Close()
 	}
 }
 

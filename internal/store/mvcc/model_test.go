@@ -113,6 +113,9 @@ func (m *model) runStep() {
 	default:
 		m.checkRead()
 	}
+	if m.timestamp%2 == 0 {
+		m.checkNewestVersions()
+	}
 }
 
 // changeLayout does background work on one replica, which no read or outcome may show (I19).

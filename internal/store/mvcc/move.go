@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/invariant"
 	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/intents"
 	"ordex.invalid/ordex.git/internal/store/layout"
@@ -21,7 +22,8 @@ func findSpanAtOrAfter(spans []*storepb.Span, key []byte) *storepb.Span {
 	return spans[index]
 }
 
-func containsKey(spans []*storepb.Span, key []byte) bool {
+// ContainsKey reports whether key is in one of the sorted spans.
+func ContainsKey(spans []*storepb.Span, key []byte) bool {
 	span := findSpanAtOrAfter(spans, key)
 	return span != nil && bytes.Compare(span.Start, key) <= 0
 }
@@ -34,7 +36,7 @@ func overlaps(spans []*storepb.Span, start, end []byte) bool {
 // findMove returns the unfinished move that includes key, or nil.
 func findMove(state *storepb.GroupState, key []byte) *storepb.MoveState {
 	for _, move := range state.Moves {
-		if containsKey(move.Move.Spans, key) {
+		if ContainsKey(move.Move.Spans, key) {
 			return move
 		}
 	}
@@ -100,7 +102,7 @@ func refuseStaleMove(message string) *storepb.Outcome {
 	return &storepb.Outcome{Code: storepb.Code_CODE_STALE_MOVE, Message: message}
 }
 
-// freeze closes the spans to all transactions that have no intent there. It succeeds once none
+// freeze closes the spans to all transactions that have no intent or logged lock there. It succeeds once none
 // has, and nothing is written there afterwards. Until then it reports the others as blockers.
 func (c *command) freeze(move *storepb.Move) *storepb.Outcome {
 	if findMoveByID(c.group.state, move.Id) == nil {
@@ -112,6 +114,14 @@ func (c *command) freeze(move *storepb.Move) *storepb.Outcome {
 	for _, owner := range c.group.intents.FindOwners(state.Move.Spans, c.getCursor(), &c.group.engine.limits) {
 		state.DrainingIds = append(state.DrainingIds, owner.Record.Id)
 		refusal = intents.AddBlocker(refusal, owner.Record)
+	}
+	for _, owner := range c.group.intents.ListLoggedLocks() {
+		for lock, rest, err := storepb.NextWrite(owner.Locks); err == nil; lock, rest, err = storepb.NextWrite(rest) {
+			if ContainsKey(state.Move.Spans, lock.Key) && !slices.Contains(state.DrainingIds, owner.Transaction.Id) {
+				state.DrainingIds = append(state.DrainingIds, owner.Transaction.Id)
+				refusal = intents.AddBlocker(refusal, owner.Transaction)
+			}
+		}
 	}
 	return refusal
 }
@@ -140,6 +150,9 @@ func (c *command) finishMove(request *storepb.FinishMoveRequest) *storepb.Outcom
 	} else if refusal != nil {
 		return refusal
 	}
+	if invariant.IsShared() && isSource && isSwitched && move.DestinationGroupId != 0 {
+		c.assertSwitchable(move)
+	}
 	hasBegun := findMoveByID(group.state, move.Id) != nil
 	state := c.editState()
 	state.Moves = slices.DeleteFunc(state.Moves, func(other *storepb.MoveState) bool { return other.Move.Id == move.Id })
@@ -148,12 +161,7 @@ func (c *command) finishMove(request *storepb.FinishMoveRequest) *storepb.Outcom
 		func(id uint64) bool { return id < state.MinActiveMoveId })
 
 	if isSource && hasBegun {
-		// A range tombstone slows all reads until it is compacted, so an empty remainder gets none.
-		space, start, end := group.getSpace(spaceRemainder), appendUint64s(nil, move.Id), appendUint64s(nil, move.Id+1)
-		c.getCursor().ScanRecords(space, start, end, func(_, _ []byte) bool {
-			c.batch.DeleteRecords(space, start, end)
-			return false
-		})
+		c.deleteRecords(spaceRemainder, appendUint64s(nil, move.Id), appendUint64s(nil, move.Id+1))
 	}
 	if isSource && isSwitched {
 		state.MinRouteVersion = max(state.MinRouteVersion, request.SwitchTimestamp)

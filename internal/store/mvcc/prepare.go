@@ -5,22 +5,36 @@ import (
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/bytepool"
 	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/intents"
+	"ordex.invalid/ordex.git/internal/store/layout"
+	"ordex.invalid/ordex.git/internal/store/widerows"
 )
 
 // admitWrites decodes packed into c.writes, and checks that the group accepts writes to their keys.
 func (c *command) admitWrites(packed []byte, routeVersion, snapshot, transactionID uint64) *storepb.Outcome {
 	var err error
-	state := c.group.state
 	if len(packed) > c.group.engine.limits.SmallPrepareBytes {
 		if released, ok := writeBuffers.Get().(*[]storepb.Write); ok {
 			c.writes = *released
+		} else {
+			c.writes = make([]storepb.Write, 0, storepb.TargetPrepareKeyCount)
 		}
 	}
-	switch c.writes, err = intents.DecodeWrites(c.writes[:0], packed); {
-	case err != nil:
+	if c.writes, err = intents.DecodeWrites(c.writes[:0], packed); err != nil {
 		return refuseInvalid(err.Error())
+	}
+	return checkOwnership(c.group.state, c.writes, routeVersion, snapshot, transactionID)
+}
+
+// CheckOwnership returns the refusal that a prepare of writes would now get for its route, its snapshot or a move, or nil.
+func (g *Group) CheckOwnership(writes []storepb.Write, routeVersion uint64, transaction *storepb.Transaction) *storepb.Outcome {
+	return checkOwnership(g.view.Load().state, writes, routeVersion, transaction.Snapshot, transaction.Id)
+}
+
+func checkOwnership(state *storepb.GroupState, writes []storepb.Write, routeVersion, snapshot, transactionID uint64) *storepb.Outcome {
+	switch {
 	case routeVersion < state.MinRouteVersion:
 		return refuse(storepb.Code_CODE_STALE_ROUTE, nil)
 	case snapshot < state.GcWatermark:
@@ -30,8 +44,8 @@ func (c *command) admitWrites(packed []byte, routeVersion, snapshot, transaction
 		if !move.IsFrozen || slices.Contains(move.DrainingIds, transactionID) {
 			continue
 		}
-		for _, write := range c.writes {
-			if containsKey(move.Move.Spans, write.Key) {
+		for _, write := range writes {
+			if ContainsKey(move.Move.Spans, write.Key) {
 				return refuse(storepb.Code_CODE_FROZEN, write.Key)
 			}
 		}
@@ -53,8 +67,45 @@ func (v committedVersions) FindNewest(write storepb.Write) (timestamp uint64, ex
 	return version.Timestamp, version.IsLive
 }
 
+// ReadNewest can use settledValue because every version since the leader read it is above the transaction's snapshot, and so in the delta.
+func (v committedVersions) ReadNewest(key, settledValue []byte) (value []byte, timestamp uint64) {
+	var version layout.Entry
+	if v.group.list.Find(key).Delta.MayContain(key) {
+		version = layout.DecodeVersion(v.getCursor().GetVersion(v.group.getSpace(spaceVersions), key, disk.MaxTimestamp))
+	}
+	if version.Timestamp == 0 && len(settledValue) > 0 {
+		version.Value = settledValue
+	} else if version.Timestamp == 0 {
+		version = v.settled.GetSettled(key)
+	}
+	return bytes.Clone(version.Value), version.Timestamp
+}
+
+func (v committedVersions) WasDeletedAfter(key []byte, timestamp uint64) bool {
+	return v.group.hasDeletionAfter(v.getCursor(), key, timestamp)
+}
+
 func (v committedVersions) PutVersion(write storepb.Write, timestamp uint64) {
-	v.putVersion(write, timestamp)
+	if !write.IsOldRow() {
+		v.putVersion(write, timestamp)
+	}
+	v.captureWrite(write, timestamp)
+}
+
+// decodeAndPrepare copies the writes of a transaction that has spilled into a pooled buffer, since they would be garbage at once.
+func (c *command) decodeAndPrepare(encoded []byte) *storepb.Outcome {
+	if len(encoded) <= c.group.engine.limits.SmallPrepareBytes || len(encoded) >= widerows.MinBytes {
+		return decodeAndRun(encoded, c.prepare)
+	}
+	return decodeAndRun(storepb.RemoveWrites(encoded), func(request *storepb.PrepareRequest) *storepb.Outcome {
+		packed := storepb.FindWrites(encoded)
+		if c.intents.IsCertainToSpill(request) {
+			c.packedWrites = bytepool.Acquire(widerows.MinBytes)
+			request.Writes = c.packedWrites.Data
+		}
+		request.Writes = append(request.Writes, packed...)
+		return c.prepare(request)
+	})
 }
 
 func (c *command) prepare(request *storepb.PrepareRequest) *storepb.Outcome {
@@ -62,6 +113,10 @@ func (c *command) prepare(request *storepb.PrepareRequest) *storepb.Outcome {
 	if record.GetId() == 0 || request.Sequence == 0 {
 		return refuseInvalid("the transaction ID and the sequence must not be 0")
 	}
+	if request.CheckedTerm != 0 && request.CheckedTerm != c.position.Term {
+		return &storepb.Outcome{Code: storepb.Code_CODE_NOT_LEADER, IsUnlogged: true}
+	}
+	request.Grant = nil
 	if refusal := c.admitWrites(request.Writes, request.RouteVersion, record.Snapshot, record.Id); refusal != nil {
 		return refusal
 	}
@@ -71,6 +126,14 @@ func (c *command) prepare(request *storepb.PrepareRequest) *storepb.Outcome {
 	c.beginLookups(request.InsertCheck)
 	request.InsertCheck = nil
 	return c.intents.Prepare(request, c.writes)
+}
+
+func (c *command) logLocks(request *storepb.LogLocksRequest) *storepb.Outcome {
+	if request.Term != c.position.Term {
+		return &storepb.Outcome{Code: storepb.Code_CODE_NOT_LEADER}
+	}
+	c.intents.LogLocks(request.Owners)
+	return nil
 }
 
 func (c *command) undo(request *storepb.UndoRequest) *storepb.Outcome {

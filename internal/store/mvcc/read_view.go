@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/base/invariant"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/intents"
@@ -30,6 +31,9 @@ func (v *View) CheckRead(header *readwire.Header, group *readwire.Group) (code r
 	case header.Timestamp < v.GCWatermark:
 		return readwire.SnapshotTooOld, false
 	}
+	if invariant.IsShared() {
+		v.assertReadable(header)
+	}
 	return readwire.Complete, false
 }
 
@@ -38,6 +42,9 @@ func (v *View) GetList() *layout.List { return v.List }
 
 // GetIntents implements reads.View.
 func (v *View) GetIntents() *intents.Table { return &v.group.intents }
+
+// GetDeletedSpans implements reads.View.
+func (v *View) GetDeletedSpans() *layout.DeletedSpans { return v.deletedSpans }
 
 // GetDeltaSpace implements reads.View.
 func (v *View) GetDeltaSpace() disk.Space { return v.group.getSpace(spaceVersions) }

@@ -129,6 +129,7 @@ func (g *Group) clear() {
 	g.cancelMerge(layout.Extent{})
 	g.command = command{group: g, batch: g.engine.db.NewBatch()}
 	g.command.intents = intents.NewCommand(&g.intents, g.id, &g.engine.limits, &g.engine.IntentMemory, g.command.batch, committedVersions{&g.command})
+	g.invalidateCachedVersions()
 	g.replaceView(&storepb.GroupState{MinRouteVersion: routeVersionCleared}, layout.NewList(nil))
 	g.setCheckpoint(checkpoint{})
 	g.markChanged()

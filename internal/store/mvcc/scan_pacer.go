@@ -3,7 +3,7 @@ package mvcc
 import (
 	"context"
 
-	"ordex.invalid/ordex.git/internal/store/disk"
+	"ordex.invalid/ordex.git/internal/base/pacing"
 )
 
 const (
@@ -15,18 +15,23 @@ const (
 // scanPacer makes a background scan yield to queries, and end with its context.
 type scanPacer struct {
 	ctx       context.Context
-	task      disk.TaskPacer
+	task      pacing.Task
 	byteCount int
 }
 
 // NewTaskPacer returns the pacer of background work that starts now.
-func (e *Engine) NewTaskPacer() disk.TaskPacer { return e.db.NewTaskPacer() }
+func (e *Engine) NewTaskPacer() pacing.Task { return e.db.Pacing.NewTask() }
 
 // IsServing reports whether queries have been reading at a sustained rate.
 func (e *Engine) IsServing() bool { return e.db.IsServing() }
 
 func (e *Engine) newScanPacer(ctx context.Context) scanPacer {
-	return scanPacer{ctx: ctx, task: e.db.NewTaskPacer()}
+	return scanPacer{ctx: ctx, task: e.db.Pacing.NewTask()}
+}
+
+// newUrgentScanPacer is for a scan that a request waits for.
+func (e *Engine) newUrgentScanPacer(ctx context.Context) scanPacer {
+	return scanPacer{ctx: ctx, task: e.db.Pacing.NewUrgentTask()}
 }
 
 // step counts one entry.

@@ -25,7 +25,12 @@ func (e *Engine) ListUndecided(timestamp uint64, limit int) (transactions []*int
 // EstimatePendingBytes returns the disk space that the intents of all groups will still take.
 func (e *Engine) EstimatePendingBytes() (pendingBytes uint64) {
 	for _, group := range e.ListGroups() {
-		pendingBytes += group.intents.EstimatePendingBytes(e.db)
+		groupBytes := group.intents.EstimatePendingBytes(e.db)
+		// The change log repeats each version.
+		if group.view.Load().state.Capture.GetIsEnabled() {
+			groupBytes *= 2
+		}
+		pendingBytes += groupBytes
 	}
 	return pendingBytes
 }

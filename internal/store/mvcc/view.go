@@ -23,9 +23,11 @@ type View struct {
 	*layout.List
 	MinRouteVersion, GCWatermark uint64
 
-	state          *storepb.GroupState
-	group          *Group
-	referenceCount atomic.Int64
+	state           *storepb.GroupState
+	group           *Group
+	cacheGeneration uint64
+	deletedSpans    *layout.DeletedSpans
+	referenceCount  atomic.Int64
 }
 
 // AcquireView returns the current view, without taking a lock. The caller must release it.
@@ -74,7 +76,8 @@ func (g *Group) openView(delta *disk.Cursor) (*View, replication.Position) {
 
 // replaceView publishes state and list. The caller holds applyMutex.
 func (g *Group) replaceView(state *storepb.GroupState, list *layout.List) {
-	view := &View{List: list, MinRouteVersion: state.MinRouteVersion, GCWatermark: state.GcWatermark, state: state, group: g}
+	view := &View{List: list, MinRouteVersion: state.MinRouteVersion, GCWatermark: state.GcWatermark, state: state, group: g, cacheGeneration: g.cacheGeneration}
+	view.deletedSpans = g.deletedSpans
 	view.referenceCount.Store(1)
 	for _, extent := range list.Extents() {
 		if extent.File != nil {
@@ -158,6 +161,7 @@ func (g *Group) loadView(cursor *disk.Cursor) error {
 		if g.GetAppliedPosition() == (replication.Position{}) {
 			list.Find(nil).Delta.MarkComplete()
 		}
+		g.invalidateCachedVersions()
 		g.replaceView(state, list)
 	}
 	for _, extent := range settled {

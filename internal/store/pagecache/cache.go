@@ -74,8 +74,13 @@ type Cache struct {
 	setMemory []byte
 	// Frames are taken from memory in order, so that only the used part of it is resident.
 	memory []byte
-	// The first frameCount frames are in use. No frame at or above frameLimit is taken.
+	// The first frameCount frames are in use or spare. No frame at or above frameLimit is taken.
 	frameCount, frameLimit atomic.Uint32
+	// A set takes frames up to wayLimit, so that a reduced capacity is divided evenly. spareCount is the length of spareFrames.
+	wayLimit, spareCount atomic.Uint32
+	// frameMutex orders the taking of frames with changes of frameLimit, and guards spareFrames.
+	frameMutex  sync.Mutex
+	spareFrames []uint32
 	// capacityMutex orders changes of frameLimit with population, and guards populatedPageCount.
 	capacityMutex      sync.Mutex
 	populatedPageCount int
@@ -98,6 +103,7 @@ func New(size int64) (*Cache, error) {
 	}
 	c := &Cache{sets: unsafe.Slice((*set)(unsafe.Pointer(&setMemory[0])), setCount), setMemory: setMemory, memory: memory}
 	c.frameLimit.Store(uint32(setCount * wayCount))
+	c.wayLimit.Store(wayCount)
 	if machine.GetCoreCount() == 1 && size > maxUnpacedBytes {
 		c.growth = &growthPacer{}
 	}
@@ -111,6 +117,9 @@ func (c *Cache) Close() error {
 
 // GetUsedBytes returns the size of the cached units.
 func (c *Cache) GetUsedBytes() int64 { return int64(c.frameCount.Load()) * segment.UnitSize }
+
+// IsFull reports whether most of the capacity is in use, so that sets evict.
+func (c *Cache) IsFull() bool { return c.frameCount.Load() >= c.frameLimit.Load()/8*7 }
 
 // key locates one unit.
 type key struct {
@@ -206,7 +215,7 @@ func (c *Cache) putUnit(k key, data []byte, access Access) {
 	if k.findWayLocked() >= 0 {
 		return
 	}
-	if s.usedCount == 0 || s.usedCount < wayCount && c.frameCount.Load() < c.frameLimit.Load() {
+	if s.usedCount == 0 || uint32(s.usedCount) < c.wayLimit.Load() && (c.frameCount.Load() < c.frameLimit.Load() || c.spareCount.Load() > 0) {
 		c.addWayLocked(k, data, isScan)
 		return
 	}

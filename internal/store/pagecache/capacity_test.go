@@ -64,3 +64,29 @@ func TestPopulationStaysWithinTheCapacity(t *testing.T) {
 		require.Contains(t, []int{capacityPageCount - 1, capacityPageCount}, pageCount)
 	}
 }
+
+func TestReducedCapacityIsDividedEvenlyBetweenSets(t *testing.T) {
+	const size, reducedWayCount = 16 << 20, 3
+	cache, err := New(size)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, cache.Close()) }()
+	random, unit := rand.New(rand.NewPCG(1, 0)), make([]byte, segment.UnitSize)
+	fillCache := func() {
+		for range 2 * size / segment.UnitSize {
+			cache.Put(1, random.Int64N(1<<20)*segment.UnitSize, unit, Lookup)
+		}
+	}
+	fillCache()
+	cache.SetCapacity(size / 2)
+	cache.SetCapacity(size / wayCount * reducedWayCount)
+	fillCache()
+	frames := map[uint32]bool{}
+	for index := range cache.sets {
+		require.EqualValues(t, reducedWayCount, cache.sets[index].usedCount)
+		for _, way := range cache.sets[index].ways[:reducedWayCount] {
+			require.Less(t, way.frame, cache.frameLimit.Load())
+			frames[way.frame] = true
+		}
+	}
+	require.Len(t, frames, reducedWayCount*len(cache.sets))
+}

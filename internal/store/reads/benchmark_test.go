@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ordex.invalid/ordex.git/internal/api/readwire"
 	"ordex.invalid/ordex.git/internal/store/layout"
 )
@@ -79,4 +81,33 @@ func (f *fixture) benchmarkBursts(b *testing.B, name string, header readwire.Hea
 		b.ReportMetric(float64(getReadCount())/totalItemCount, "reads/item")
 		b.ReportMetric(totalItemCount/b.Elapsed().Seconds(), "items/s")
 	})
+}
+
+// BenchmarkRefreshRows alternates between two files with the same keys, a tenth of whose rows, or all of whose prefixes, are cached.
+func BenchmarkRefreshRows(b *testing.B) {
+	b.Run("points", func(b *testing.B) { benchmarkRefresh(b, buildPoint) })
+	b.Run("spans", func(b *testing.B) {
+		benchmarkRefresh(b, func(id int) readwire.Item { return buildPrefixSpan(id, 5) })
+	})
+}
+
+func benchmarkRefresh(b *testing.B, buildItem func(id int) readwire.Item) {
+	options := fixtureOptions{rowCount: 1_000_000, getText: getShortText, rowCacheBytes: 256 << 20}
+	f := newFixture(b, options)
+	points := make([]readwire.Item, 50)
+	for firstID := 0; firstID < options.rowCount; firstID += 10 * len(points) {
+		for index := range points {
+			points[index] = buildItem(firstID + 10*index)
+		}
+		f.readItems(readwire.Header{}, points...)
+	}
+	current := f.group.GetList().ListFiles()[0]
+	options.getText = func(id int) string { return getShortText(id + 1) }
+	next := writeFiles(b, f.files, options).ListFiles()[0]
+	startTime := getCPUTime()
+	for b.Loop() {
+		require.NoError(b, f.service.config.RefreshRows(next, func(int) error { return nil }))
+		current, next = next, current
+	}
+	b.ReportMetric(float64(getCPUTime()-startTime)/float64(b.N*options.rowCount), "CPU-ns/row")
 }

@@ -5,136 +5,147 @@ import (
 	"math/rand/v2"
 
 	"ordex.invalid/ordex.git/internal/api/readwire"
-	"ordex.invalid/ordex.git/internal/base/varint"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/segment"
+	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/files"
 	"ordex.invalid/ordex.git/internal/store/rowcache"
 )
 
-// A record of the row cache answers one item from one file:
-//
-//	point: nothing if the file lacks the key, or pointExists and the value
-//	span:  the count of keys examined, the length of the data, and the encoded result
-const pointExists = 1
-
-// maxCachedProgramBytes bounds the program of a cached span, which is part of its key.
-const maxCachedProgramBytes = 256
-
-// One in deviceAdmissionInterval items that needed the device is cached.
-const deviceAdmissionInterval = 8
+const (
+	// maxEndSuffixBytes bounds what the end of a cached span has after its prefix.
+	maxEndSuffixBytes = 127
+	// A full row cache admits one in deviceAdmissionInterval items that needed the device, since most are not read again.
+	// A record of a cached page saves only CPU time, so fewer of those are admitted.
+	deviceAdmissionInterval, cachedAdmissionInterval = 4, 32
+	// recordOverheadBytes is about what the row cache adds to a key and its value.
+	recordOverheadBytes = 9
+)
 
 // cachedRow is the row cache's record for an executor's current item.
 type cachedRow struct {
-	// key is empty if the item bypasses the cache.
-	key, record []byte
-	scratch     []byte
-	// hashes belong to the current item and those after it, and are part of hashBuffer.
-	hashes     []uint64
-	hashBuffer [lookaheadCount]uint64
+	// key has no bytes if the item bypasses the cache.
+	key     rowcache.Key
+	outcome rowcache.Outcome
+	record  []byte
+	// value is the decoded value of a point.
+	value   []byte
+	scratch []byte
 }
 
-// computeRecordHash leaves the file out, so that it needs no view.
+// The kinds of a record's key.
+const (
+	pointKeyKind = iota
+	spanKeyKind
+)
+
+// appendCompactKey appends kind and key, with a varint for the index ID.
+func appendCompactKey(buffer []byte, kind uint64, key []byte) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(binary.BigEndian.Uint32(key))<<1|kind)
+	return append(buffer, key[encoding.IndexIDLength:]...)
+}
+
+// appendRecordKey appends nothing if item bypasses the cache. The key of a span has its start, what its end has
+// after their prefix, and one byte for the length of that and the direction.
+func appendRecordKey(buffer []byte, item *readwire.Item, isReverse bool) []byte {
+	switch {
+	case !hasValidKeys(item):
+		return buffer
+	case item.End == nil:
+		return appendCompactKey(buffer, pointKeyKind, item.Start)
+	}
+	prefix := disk.GetSharedPrefix(item.Start, item.End)
+	endSuffix := item.End[len(prefix):]
+	if prefix == nil || len(endSuffix) > maxEndSuffixBytes {
+		return buffer
+	}
+	trailer := byte(len(endSuffix) << 1)
+	if isReverse {
+		trailer |= 1
+	}
+	return append(append(appendCompactKey(buffer, spanKeyKind, item.Start), endSuffix...), trailer)
+}
+
+// computeRecordHash needs no view, since a key's bytes do not name its file.
 func (e *executor) computeRecordHash(item *readwire.Item) uint64 {
-	if item.End == nil {
-		return rowcache.Hash(e.evaluator.GetSkippedFields(), item.Start)
-	}
-	header := &e.request.header
-	seed := uint64(header.SpanKeyLimit)<<32 | uint64(item.RowLimit)
-	if header.Reverse {
-		seed = ^seed
-	}
-	seed = rowcache.Hash(seed, header.Program[:min(len(header.Program), maxCachedProgramBytes)])
-	return rowcache.Hash(rowcache.Hash(seed, item.End), item.Start)
+	e.cached.scratch = appendRecordKey(e.cached.scratch[:0], item, e.request.header.Reverse)
+	return rowcache.Hash(e.cached.scratch)
 }
 
-// appendRecordKey appends nothing if item bypasses the cache, as it does if file is nil.
-func (e *executor) appendRecordKey(key []byte, file *files.File, item *readwire.Item) []byte {
-	header := &e.request.header
-	if e.RowCache == nil || file == nil || item.End != nil && len(header.Program) > maxCachedProgramBytes {
-		return key
-	}
-	key = varint.AppendBytes(varint.AppendBytes(binary.AppendUvarint(key, file.ID), item.Start), item.End)
-	if item.End == nil {
-		// The negated mask has a short encoding.
-		return binary.AppendUvarint(key, -e.evaluator.GetSkippedFields())
-	}
-	key = varint.AppendBytes(varint.Append(key, uint64(item.RowLimit), uint64(header.SpanKeyLimit)), header.Program)
-	if header.Reverse {
-		return append(key, 0)
-	}
-	return key
-}
-
-// advanceHashes follows each move to the next item.
-func (e *executor) advanceHashes() {
-	c := &e.cached
-	if len(c.hashes) > 1 {
-		c.hashes = c.hashes[1:]
-		return
-	}
-	c.hashes = append(c.hashBuffer[:0], e.computeRecordHash(&e.item))
-	var item readwire.Item
-	for items := e.request.items; len(c.hashes) < lookaheadCount && items.Next(&item); {
-		c.hashes = append(c.hashes, e.computeRecordHash(&item))
-	}
-	if len(c.hashes) > 1 {
-		e.RowCache.Prefetch(c.hashes)
-	}
-}
-
-// lookUpRecord sets e.cached for the current item, and reports whether the cache has its record.
+// lookUpRecord sets e.cached for the current item, and reports whether the cache has its record from file, with the
+// selected fields. If file is nil, the item bypasses the cache.
 func (e *executor) lookUpRecord(file *files.File) (found bool) {
 	c := &e.cached
-	c.key, c.record = e.appendRecordKey(c.key[:0], file, &e.item), c.record[:0]
-	if len(c.key) > 0 {
-		c.record, found = e.RowCache.AppendValue(c.record, c.hashes[0], c.key)
+	c.key.Bytes, c.record, c.outcome = c.key.Bytes[:0], c.record[:0], rowcache.Miss
+	if e.RowCache != nil && file != nil {
+		c.key = rowcache.Key{Bytes: appendRecordKey(c.key.Bytes, &e.item, e.request.header.Reverse), Hash: e.prepared[0].recordHash, FileID: file.ID}
 	}
-	return found
+	if len(c.key.Bytes) > 0 {
+		c.record, c.outcome = e.RowCache.AppendValue(c.record, &c.key, !e.request.header.Bulk)
+	}
+	return c.outcome == rowcache.Hit && record(c.record).hasFields(e.getSelectedFields())
 }
 
-// hasRecord reports whether the cache has the record of a later item.
-func (e *executor) hasRecord(file *files.File, item *readwire.Item) (found bool) {
+// hasRecord reports whether the cache has a record that answers a later item.
+func (e *executor) hasRecord(file *files.File, item *readwire.Item) bool {
+	if e.RowCache == nil {
+		return false
+	}
 	c := &e.cached
-	c.scratch = e.appendRecordKey(c.scratch[:0], file, item)
-	if len(c.scratch) > 0 {
-		c.scratch, found = e.RowCache.AppendValue(c.scratch, e.computeRecordHash(item), c.scratch)
+	hash := e.computeRecordHash(item)
+	key := rowcache.Key{Bytes: c.scratch, Hash: hash, FileID: file.ID}
+	var outcome rowcache.Outcome
+	c.scratch, outcome = e.RowCache.AppendValue(c.scratch, &key, false)
+	found := record(c.scratch[len(key.Bytes):])
+	if isUsable := outcome == rowcache.Hit && found.hasFields(e.getSelectedFields()); !isUsable || item.End == nil {
+		return isUsable
 	}
-	return found
+	_, excerpt := found.split()
+	entryCount, isComplete := segment.Excerpt(excerpt).CountEntries()
+	return isComplete || item.RowLimit > 0 && item.RowLimit < entryCount
 }
 
-// shouldStoreRecord reports whether the current item is worth caching. Most rows from the device are not
-// read again, but a sample of them catches those that are, from more pages than the page cache holds.
-func (e *executor) shouldStoreRecord() bool {
-	if len(e.cached.key) == 0 || e.request.header.Bulk && e.RowCache.IsFull() {
+// offerRecord follows a miss of the current item, and caches the result of appendRecord if that is worth its memory.
+// appendRecord returns false if the item can have no record.
+func (e *executor) offerRecord(file *files.File, appendRecord func(buffer []byte) ([]byte, bool)) {
+	c := &e.cached
+	if len(c.key.Bytes) == 0 {
+		return
+	}
+	isAdmitted := e.shouldAdmitRecord()
+	isSampled := e.pages.hasNewDevicePage && c.key.Hash <= e.balancer.rowGhosts.maxSampledHash
+	recordBytes := typicalRecordBytes
+	if isAdmitted || isSampled {
+		var isValid bool
+		if c.record, isValid = appendRecord(c.record[:0]); !isValid {
+			return
+		}
+		recordBytes = len(c.key.Bytes) + len(c.record) + recordOverheadBytes
+	}
+	if isAdmitted {
+		e.recordKinds.addItem(&e.item, e.request.header.Reverse)
+		e.RowCache.Put(&c.key, c.record)
+		file.CountCachedRecord()
+	}
+	if isSampled && isAdmitted {
+		// The row cache takes the record's later hits, so a ghost entry would make more memory for rows look useless.
+		e.balancer.rowGhosts.recordAccess(c.key.Hash, 0)
+	} else if isSampled {
+		e.balancer.rowGhosts.recordAccess(c.key.Hash, recordBytes)
+	}
+	if !e.request.header.Bulk {
+		e.statistics.missedRecordBytes += recordBytes
+	}
+}
+
+func (e *executor) shouldAdmitRecord() bool {
+	switch {
+	case e.cached.outcome != rowcache.Miss:
+		return true
+	case e.request.header.Bulk:
 		return false
+	case e.pages.isFromCache:
+		return rand.IntN(cachedAdmissionInterval) == 0
 	}
-	return e.pages.isFromCache || rand.IntN(deviceAdmissionInterval) == 0
-}
-
-func (e *executor) storeRecord() { e.RowCache.Put(e.cached.hashes[0], e.cached.key, e.cached.record) }
-
-// appendCachedSpan answers the current span from its record, unless that exceeds the budget.
-func (e *executor) appendCachedSpan() bool {
-	r := e.request
-	record := varint.NewReader(e.cached.record)
-	keyCount, dataLength := int(record.ReadUint32()), int(record.ReadUint32())
-	if keyCount > r.budget.keyCount || dataLength > min(r.budget.hardBytes, r.budget.softBytes) {
-		return false
-	}
-	if dataLength > 0 {
-		r.budget.reserveBytes(dataLength)
-	}
-	r.budget.countKeys(keyCount)
-	r.reply = append(r.reply, record.GetRest()...)
-	e.scheduling.work += entryCost + dataLength/4
-	e.statistics.rowCacheHitCount++
-	return true
-}
-
-// storeSpan caches result, the encoded result of the current span, if no budget has affected it.
-func (e *executor) storeSpan(result []byte) {
-	w := &e.span
-	if (!w.isStopped || w.isAtOwnLimit()) && w.failure == nil && !w.combiner.IsActive() && len(result) < rowcache.MaxRecordBytes && e.shouldStoreRecord() {
-		e.cached.record = append(varint.Append(e.cached.record[:0], uint64(w.keyCount), uint64(len(w.data))), result...)
-		e.storeRecord()
-	}
+	return rand.IntN(deviceAdmissionInterval) == 0
 }

@@ -23,42 +23,44 @@ const (
 type requestHandler struct {
 	service *Service
 	conn    *transport.Conn
-	// burst is nil between bursts.
-	burst *round
+	// messages are those of the current burst.
+	messages [][]byte
 }
 
 func (h *requestHandler) HandleMessage(message []byte) error {
-	r, err := newRequest(message)
-	if err != nil {
-		return err
-	}
-	r.conn, r.arrivedAt = h.conn, h.conn.GetArrivalTime()
-	r.limits = Limits{KeyCount: len(message) + pageKeyCount, DataBytes: int(min(max(h.service.config.BufferBytes/replyBufferShare, minDataBytes), maxDataBytes))}
-	if r.header.Bulk {
-		r.limits.KeyCount = len(message) + bulkKeyCount
-		r.path = pathBulk
-	}
-	r.restart()
-	if h.burst == nil {
-		h.burst = h.service.rounds.Get().(*round)
-	}
-	h.burst.requests = append(h.burst.requests, r)
+	h.messages = append(h.messages, message)
 	return nil
 }
 
 func (h *requestHandler) EndBurst() {
-	if h.burst == nil {
-		return
+	burst, arrivedAt := h.service.rounds.Get().(*round), h.conn.GetArrivalTime()
+	schedulingSeconds.Observe(time.Since(arrivedAt).Seconds())
+	var buffer [lookaheadCount]*request
+	for messages := range slices.Chunk(h.messages, len(buffer)) {
+		requests := buffer[:len(messages)]
+		acquireRequests(requests)
+		for index, r := range requests {
+			r.conn, r.arrivedAt = h.conn, arrivedAt
+			if err := r.setMessage(messages[index]); err != nil {
+				r.closeConnection(err)
+				continue
+			}
+			h.setLimits(r)
+			r.restart()
+			burst.requests = append(burst.requests, r)
+		}
 	}
-	first := h.burst.requests[0]
-	delay := time.Since(first.arrivedAt)
-	schedulingSeconds.Observe(delay.Seconds())
-	if !first.header.Bulk {
-		h.service.config.DB.RecordSchedulingDelay(delay)
+	h.messages = truncate(h.messages)
+	burst.isBurst = true
+	burst.run(false)
+}
+
+func (h *requestHandler) setLimits(r *request) {
+	r.limits = Limits{KeyCount: len(r.message) + pageKeyCount, DataBytes: int(min(max(h.service.config.BufferBytes/replyBufferShare, minDataBytes), maxDataBytes))}
+	if r.header.Bulk {
+		r.limits.KeyCount = len(r.message) + bulkKeyCount
+		r.path = pathBulk
 	}
-	h.burst.isBurst = true
-	h.burst.run(false)
-	h.burst = nil
 }
 
 func (h *requestHandler) Close() {}

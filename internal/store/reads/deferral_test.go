@@ -15,7 +15,7 @@ import (
 func sendMixedBurst(t *testing.T, maxDelay time.Duration) (f *fixture, isReleased chan struct{}) {
 	isReleased = make(chan struct{})
 	f = newFixture(t, fixtureOptions{rowCount: 30_000, getText: getShortText, pageCacheBytes: 1 << 20, configure: func(f *fixture) {
-		file := f.group.list.Find(buildKey(0)).File
+		file := f.group.GetList().Find(buildKey(0)).File
 		file.Device = device.WrapFile(stalledFile{file.Device, isReleased})
 	}})
 	f.readItems(readwire.Header{}, buildPoint(29_000))

@@ -20,7 +20,7 @@ const (
 // deviceAdmission bounds the page sets of the requests on shared goroutines. The other requests that need
 // the device queue in order of arrival, without buffers.
 type deviceAdmission struct {
-	maxQueuedBytes int64
+	maxQueuedBytes atomic.Int64
 	// deviceBytes is the size of the submitted page sets, and queuedBytes the memory of queue.
 	deviceBytes, queuedBytes atomic.Int64
 
@@ -38,7 +38,7 @@ func (a *deviceAdmission) tryEnqueue(r *request) bool {
 	r.queuedAt = time.Now()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if len(a.queue) > 0 && (a.queuedBytes.Load() > a.maxQueuedBytes || r.queuedAt.Sub(a.queue[0].queuedAt) > maxDeviceWait) {
+	if len(a.queue) > 0 && (a.queuedBytes.Load() > a.maxQueuedBytes.Load() || r.queuedAt.Sub(a.queue[0].queuedAt) > maxDeviceWait) {
 		return false
 	}
 	a.queuedBytes.Add(r.getMemorySize())

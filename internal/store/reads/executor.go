@@ -15,7 +15,7 @@ import (
 	"ordex.invalid/ordex.git/internal/store/layout"
 )
 
-// loadSampleInterval is the number of items for which an executor reports one key as load.
+// loadSampleInterval is the number of examined keys for which an executor reports one as load.
 const loadSampleInterval = 509
 
 // interruption is an error that leaves a request before its current item.
@@ -58,15 +58,22 @@ type executor struct {
 	scheduling scheduling
 	statistics statistics
 
-	request   *request
-	item      readwire.Item
-	evaluator pushdown.Evaluator
-	overlay   intents.Overlay
-	pages     pageLoader
-	lookahead lookahead
-	span      spanWriter
-	merged    layout.Cursor
-	cached    cachedRow
+	request      *request
+	item         readwire.Item
+	evaluator    pushdown.Evaluator
+	overlay      intents.Overlay
+	pages        pageLoader
+	lookahead    lookahead
+	span         spanWriter
+	merged       layout.Cursor
+	deleted      deletedRun
+	cached       cachedRow
+	spanRecorder spanRecorder
+	// prepared belongs to the current item and those after it, and is part of preparedBuffer.
+	prepared       []preparedItem
+	preparedBuffer [lookaheadCount]preparedItem
+	// firstBlockKeyCount is raised by tests, to compare blocks with rows.
+	firstBlockKeyCount int
 
 	// view is nil or belongs to the group viewGroupID.
 	view        View
@@ -74,14 +81,18 @@ type executor struct {
 	delta       disk.Cursor
 	// deltaChangeCount dates delta.
 	deltaChangeCount uint64
-	sampleCountdown  int
+	// sampleCountdown is the number of keys before the next load sample. sampledKey is that key, if the current span has reached it.
+	sampleCountdown int
+	sampledKey      []byte
 }
 
 func newExecutor(storage *Storage) *executor {
-	e := &executor{Storage: storage, sampleCountdown: rand.IntN(loadSampleInterval)}
+	e := &executor{Storage: storage, firstBlockKeyCount: defaultFirstBlockKeyCount, sampleCountdown: rand.IntN(loadSampleInterval)}
 	e.pages.executor = e
 	e.span.executor = e
+	e.spanRecorder.pages = (*residentPages)(e)
 	e.evaluator.Interrupter = &e.scheduling
+	e.delta.AdmitValue = e.scheduling.admitSize
 	return e
 }
 
@@ -90,7 +101,7 @@ func (e *executor) advance(r *request) error {
 	e.request = r
 	e.overlay.Viewer = intents.Viewer{Header: &r.header, Request: &r.items}
 	e.scheduling.startRequest()
-	e.cached.hashes = nil
+	e.prepared = nil
 	r.pages.verifyPages(e.PageCache)
 	defer e.pages.unloadPage()
 	// The sorted lists of a program take several times its size.
@@ -104,9 +115,9 @@ func (e *executor) advance(r *request) error {
 			readwire.SetKeysRead(r.reply, r.budget.examinedKeyCount)
 			return r.items.Err()
 		}
-		if e.RowCache != nil {
-			e.advanceHashes()
-		}
+		e.advancePreparedItems()
+		e.sampledKey = e.sampledKey[:0]
+		e.pages.hasNewDevicePage = false
 		err := e.readItem(programError)
 		if err == nil {
 			r.suspensionCount = 0
@@ -114,6 +125,13 @@ func (e *executor) advance(r *request) error {
 			continue
 		}
 		r.budget = budget
+		if refusal := e.getDeltaInterruption(); refusal != nil {
+			e.closeDelta()
+			// The next attempt verifies the planned pages, so the device must read them first.
+			if !errors.Is(err, errNeedsPages) {
+				err = refusal
+			}
+		}
 		if errors.Is(err, errUnreadable) {
 			r.appendCode(readwire.Unavailable)
 			continue
@@ -127,18 +145,25 @@ func (e *executor) advance(r *request) error {
 			return err
 		}
 		e.closeDelta()
-		e.cached.hashes = nil
+		e.prepared = nil
 	}
 }
 
 func (e *executor) countItem(keyCount int) {
 	e.statistics.itemCount++
 	e.statistics.keyCount += keyCount
-	e.sampleCountdown--
-	if e.sampleCountdown < 0 && keyCount > 0 {
-		e.sampleCountdown = loadSampleInterval - 1
-		e.Source.RecordReads(e.request.items.Group.ID, e.item.Start, loadSampleInterval)
+	e.sampleCountdown -= keyCount
+	if e.sampleCountdown >= 0 {
+		return
 	}
+	// A point has one key, and the keys of a cached span share their first column.
+	key := e.item.Start
+	if len(e.sampledKey) > 0 {
+		key = e.sampledKey
+	}
+	sampledCount := (loadSampleInterval - 1 - e.sampleCountdown) / loadSampleInterval * loadSampleInterval
+	e.sampleCountdown += sampledCount
+	e.Source.RecordReads(e.request.items.Group.ID, key, uint64(sampledCount))
 }
 
 // readItem appends the result of the current item, unless it returns an error.
@@ -207,21 +232,48 @@ func (e *executor) checkGroup() readwire.Code {
 // collectIntents fills the overlay, which has been reset to the current item.
 func (e *executor) collectIntents() error {
 	table, conditions := e.view.GetIntents(), &e.request.conditions
-	hasSpilled := table.HasSpilled()
-	if hasSpilled {
-		e.refreshDelta()
-	}
-	e.overlay.Undecided = conditions.Undecided
+	e.overlay.Undecided, e.overlay.SkippedFields = conditions.Undecided, e.evaluator.GetSkippedFields()
 	if e.overlay.CollectFromMemory(table, e.request.budget.keyCount) {
-		switch {
-		case !hasSpilled:
-			return errViewReplaced
-		case !e.scheduling.mayBlock:
+		if !e.scheduling.mayBlock {
 			return errMayBlock
 		}
-		e.overlay.CollectFromDisk(table, &e.delta, e.view.GetDeltaSpace())
+		// The cursor must predate the collection from memory. Repeating that costs less than a cursor for every request.
+		e.refreshDelta()
+		e.overlay.Reset(&e.item)
+		if e.overlay.CollectFromMemory(table, e.request.budget.keyCount) {
+			e.overlay.CollectFromDisk(table, &e.delta, e.view.GetDeltaSpace())
+		}
+	}
+	if e.overlay.MayOverlapSpilled {
+		e.statistics.spilledItemCount++
 	}
 	conditions.Undecided = e.overlay.Undecided
+	if err := e.getDeltaInterruption(); err != nil || !e.overlay.NeedsVersions {
+		return err
+	}
+	return e.applyOwnUpdates()
+}
+
+// applyOwnUpdates reads the rows that the request's transaction has an escrow update of, and that have a version above its timestamp.
+func (e *executor) applyOwnUpdates() error {
+	if !e.scheduling.mayBlock {
+		return errMayBlock
+	}
+	e.refreshDelta()
+	var versions layout.Cursor
+	versions.Reset(e.view.GetList(), &e.delta, e.view.GetDeltaSpace())
+	e.overlay.ApplyOwnUpdates(func(key []byte) []byte { return versions.Get(key, e.request.header.Timestamp).Value })
+	if versions.Err() != nil {
+		return errUnreadable
+	}
+	return nil
+}
+
+// getDeltaInterruption returns the reason for which the open delta cursor was refused the memory of a wide value, or nil.
+func (e *executor) getDeltaInterruption() error {
+	if err := e.delta.Err(); err != nil && isInterruption(err) {
+		return err
+	}
 	return nil
 }
 
@@ -261,7 +313,7 @@ func (e *executor) isDeltaSlow() bool {
 
 func (e *executor) closeDelta() {
 	e.statistics.deltaReadTime += e.delta.GetReadTime()
-	e.delta.Close()
+	e.delta.Reset()
 }
 
 // releaseViews must precede any idle period, since views and cursors pin files and memtables.

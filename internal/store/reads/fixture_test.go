@@ -57,6 +57,13 @@ func buildSpan(firstID, endID int) readwire.Item {
 	return readwire.Item{Start: buildKey(firstID), End: buildKey(endID)}
 }
 
+// buildPrefixSpan returns the span of all rows with the parent of id.
+func buildPrefixSpan(id, rowLimit int) readwire.Item {
+	key := buildKey(id)
+	prefix := key[:encoding.GetPrefixLength(key)]
+	return readwire.Item{Start: prefix, End: encoding.AppendKeyEnd(bytes.Clone(prefix)), RowLimit: rowLimit}
+}
+
 // buildProgram keeps the integer field of the rows whose text matches one of patterns.
 func buildProgram(t testing.TB, patterns ...string) []byte {
 	var terms []expr.Expr
@@ -70,7 +77,16 @@ func buildProgram(t testing.TB, patterns ...string) []byte {
 
 // buildFilterProgram keeps the integer field of the rows that pass filter, whose slot 0 has column.
 func buildFilterProgram(t testing.TB, column int, filter expr.Expr) []byte {
-	template, err := pushdown.NewTemplate(testLayout, []encoding.ColumnSlot{{Column: column}}, filter, []int{2}, nil)
+	return compileProgram(t, []encoding.ColumnSlot{{Column: column}}, filter, 2)
+}
+
+// buildProjectionProgram keeps one column of all rows.
+func buildProjectionProgram(t testing.TB, column int) []byte {
+	return compileProgram(t, nil, nil, column)
+}
+
+func compileProgram(t testing.TB, slots []encoding.ColumnSlot, filter expr.Expr, outputColumn int) []byte {
+	template, err := pushdown.NewTemplate(testLayout, slots, filter, []int{outputColumn}, nil)
 	require.NoError(t, err)
 	program, err := template.AppendProgram(nil, &expr.Context{})
 	require.NoError(t, err)
@@ -79,12 +95,13 @@ func buildFilterProgram(t testing.TB, column int, filter expr.Expr) []byte {
 
 // testGroup is a Source with one group, its View, and a Waiter.
 type testGroup struct {
-	list         *layout.List
+	list         atomic.Pointer[layout.List]
 	intents      intents.Table
 	appliedIndex atomic.Uint64
 	// receivedIndex is the highest index that waiting can apply.
 	receivedIndex atomic.Uint64
 	viewCount     atomic.Int64
+	recordReads   func(key []byte, keyCount uint64)
 }
 
 func (g *testGroup) AcquireReadView(groupID uint32) View {
@@ -111,15 +128,21 @@ func (g *testGroup) WaitApplied(ctx context.Context, group readwire.Group) error
 	return nil
 }
 
-func (g *testGroup) GetChangeCount() uint64             { return 0 }
-func (g *testGroup) RecordReads(uint32, []byte, uint64) {}
-func (g *testGroup) GetList() *layout.List              { return g.list }
-func (g *testGroup) GetIntents() *intents.Table         { return &g.intents }
-func (g *testGroup) GetDeltaSpace() disk.Space          { return deltaSpace }
-func (g *testGroup) HasChangedSince(uint64) bool        { return false }
-func (g *testGroup) IsCurrent() bool                    { return true }
-func (g *testGroup) Release()                           { g.viewCount.Add(-1) }
-func (g *testGroup) TryApply(readwire.Group) bool       { return false }
+func (g *testGroup) RecordReads(_ uint32, key []byte, keyCount uint64) {
+	if g.recordReads != nil {
+		g.recordReads(key, keyCount)
+	}
+}
+
+func (g *testGroup) GetChangeCount() uint64                { return 0 }
+func (g *testGroup) GetList() *layout.List                 { return g.list.Load() }
+func (g *testGroup) GetIntents() *intents.Table            { return &g.intents }
+func (g *testGroup) GetDeltaSpace() disk.Space             { return deltaSpace }
+func (g *testGroup) GetDeletedSpans() *layout.DeletedSpans { return &layout.DeletedSpans{} }
+func (g *testGroup) HasChangedSince(uint64) bool           { return false }
+func (g *testGroup) IsCurrent() bool                       { return true }
+func (g *testGroup) Release()                              { g.viewCount.Add(-1) }
+func (g *testGroup) TryApply(readwire.Group) bool          { return false }
 func (g *testGroup) FetchStatuses(context.Context, []*intents.Transaction, uint64) error {
 	return nil
 }
@@ -138,6 +161,7 @@ type fixtureOptions struct {
 type fixture struct {
 	t         testing.TB
 	directory string
+	files     *files.Directory
 	group     testGroup
 	db        *disk.DB
 	service   *Service
@@ -157,7 +181,8 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 	require.NoError(t, err)
 	intents.NewCommand(&f.group.intents, deltaSpace.GroupID, &intents.Limits{}, &intents.Memory{}, nil, nil)
 	f.group.intents.Reset()
-	f.group.list = writeFiles(t, directory, options)
+	f.files = directory
+	f.group.list.Store(writeFiles(t, directory, options))
 	f.service, err = NewService(Config{
 		Storage: Storage{Source: &f.group, DB: f.db, Caches: caches}, Waiter: &f.group,
 		BufferBytes: cmp.Or(options.bufferBytes, 256<<20), CoreCount: cmp.Or(options.coreCount, 1),
@@ -166,7 +191,9 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 	t.Cleanup(func() {
 		require.NoError(t, errors.Join(f.service.Close(), caches.Close(), directory.Close(), f.db.Close()))
 		require.Zero(t, f.group.viewCount.Load(), "views were not released")
-		require.Zero(t, f.service.admission.deviceBytes.Load())
+		for index := range f.service.devices.shards {
+			require.Zero(t, f.service.devices.shards[index].admission.deviceBytes.Load())
+		}
 		require.Empty(t, f.service.long.cancellations)
 	})
 	// With the default time limits, the length of a reply would depend on the machine's speed.
@@ -204,6 +231,22 @@ func writeFiles(t testing.TB, directory *files.Directory, options fixtureOptions
 	return list
 }
 
+// replaceFiles lists new files for the same keys, as a merge does. The delta must be written again afterwards.
+func (f *fixture) replaceFiles(options fixtureOptions, refreshesRows bool) {
+	f.waitUntilIdle()
+	f.group.list.Store(writeFiles(f.t, f.files, options))
+	for _, file := range f.group.GetList().ListFiles() {
+		if refreshesRows {
+			require.NoError(f.t, f.service.config.RefreshRows(file, func(int) error { return nil }))
+		}
+	}
+}
+
+// waitUntilIdle returns once the executors of all answered requests have released their views.
+func (f *fixture) waitUntilIdle() {
+	require.Eventually(f.t, func() bool { return f.group.viewCount.Load() == 0 }, time.Minute, time.Millisecond)
+}
+
 func (f *fixture) newNode() *transport.Node {
 	node, err := transport.NewNode(transport.Config{ListenAddress: "127.0.0.1:0", PeerTimeout: time.Minute})
 	require.NoError(f.t, err)
@@ -233,7 +276,7 @@ func (f *fixture) writeDelta(versions ...layout.Entry) {
 	batch := f.db.NewBatch()
 	for _, version := range versions {
 		batch.PutVersion(deltaSpace, version.Key, version.Timestamp, version.GetHeader(), version.Value)
-		f.group.list.Find(version.Key).Delta.Add(version)
+		f.group.GetList().Find(version.Key).Delta.Add(version)
 	}
 	require.NoError(f.t, batch.Commit())
 }

@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"errors"
 	"slices"
 	"sync"
 
@@ -9,15 +10,14 @@ import (
 	"ordex.invalid/ordex.git/internal/store/layout"
 )
 
+// ErrWouldBlock means that a read needs a device, and its caller may not wait.
+var ErrWouldBlock = errors.New("the read would wait for a device")
+
 // FindSettledKeys returns those of the ascending keys that the files of list have, in any order. It reads the pages
 // that are not cached together, and waits for them.
 func (s *Service) FindSettledKeys(list *layout.List, keys [][]byte) ([][]byte, error) {
-	f := keyFinders.Get().(*keyFinder)
-	defer keyFinders.Put(f)
-	defer f.pages.clearPages()
-	f.service, f.list = s, list
-	f.pageFile = nil
-	f.waiting, f.found = nil, nil
+	f := s.newKeyFinder(list, false)
+	defer f.release()
 	for _, key := range keys {
 		if err := f.addKey(key); err != nil {
 			return nil, err
@@ -27,12 +27,42 @@ func (s *Service) FindSettledKeys(list *layout.List, keys [][]byte) ([][]byte, e
 	return f.found, err
 }
 
+// FindSettledKey reports whether the files of list have key and, with readsValue, returns a copy of its value.
+func (s *Service) FindSettledKey(list *layout.List, key []byte, readsValue, mayBlock bool) (value []byte, exists bool, err error) {
+	f := s.newKeyFinder(list, readsValue)
+	defer f.release()
+	err = f.addKey(key)
+	if err == nil && len(f.waiting) > 0 && !mayBlock {
+		err = ErrWouldBlock
+	} else if err == nil {
+		err = f.readPages()
+	}
+	if err != nil || len(f.found) == 0 || !readsValue {
+		return nil, len(f.found) > 0, err
+	}
+	return f.found[0], true, nil
+}
+
+func (s *Service) newKeyFinder(list *layout.List, findsValues bool) *keyFinder {
+	f := keyFinders.Get().(*keyFinder)
+	f.service, f.list, f.findsValues = s, list, findsValues
+	f.pageFile = nil
+	f.waiting, f.found = nil, nil
+	return f
+}
+
+func (f *keyFinder) release() {
+	f.pages.clearPages()
+	keyFinders.Put(f)
+}
+
 var keyFinders = sync.Pool{New: func() any { return &keyFinder{hasPages: make(chan struct{}, 1)} }}
 
 type keyFinder struct {
-	service *Service
-	list    *layout.List
-	// waiting has the keys whose pages are in pages.
+	service     *Service
+	list        *layout.List
+	findsValues bool
+	// waiting has the keys whose pages are in pages. found has the existing keys or, with findsValues, their values.
 	waiting, found [][]byte
 	pages          pageSet
 	hasPages       chan struct{}
@@ -78,7 +108,7 @@ func (f *keyFinder) readPages() error {
 	}
 	f.pages.prepareReads()
 	f.pages.batch.Owner = f
-	f.service.queue.Submit(&f.pages.batch)
+	f.service.devices.submitBatch(&f.pages.batch)
 	<-f.hasPages
 	f.pages.verifyPages(f.service.config.PageCache)
 	for _, key := range f.waiting {
@@ -106,7 +136,9 @@ func (f *keyFinder) searchPage(file *files.File, number int, data, key []byte) e
 		}
 		f.pageFile, f.pageNumber = file, number
 	}
-	if _, isFound := f.page.SeekKey(key); isFound {
+	if row, isFound := f.page.SeekKey(key); isFound && f.findsValues {
+		f.found = append(f.found, f.page.AppendValue(nil, row, ^segment.FieldMask(0)))
+	} else if isFound {
 		f.found = append(f.found, key)
 	}
 	return f.page.Err()

@@ -7,6 +7,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/bytepool"
 	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/store/widerows"
 )
 
 const (
@@ -32,6 +33,9 @@ type longRequest struct {
 	checked, setup requestTime
 	// reservedBytes of longScheduler.largeEntryMemory are less than neededBytes after errNeedsMemory.
 	reservedBytes, neededBytes int64
+	// wideRow is reserved for wideRowBytes, by waitForMemory.
+	wideRow      widerows.Reservation
+	wideRowBytes int
 }
 
 // requestTime is the time that a request has had a core, and that it has been admitted.
@@ -132,18 +136,17 @@ func (l *longRequest) waitForAdmission() error {
 func (l *longRequest) releaseAdmission() {
 	l.releaseCore()
 	l.releaseMemory()
+	l.wideRowBytes = 0
 	l.class.admissions.Release(1)
 }
 
 func (l *longRequest) acquireCore() error {
 	scheduler := l.service.long
-	if scheduler.cores.Acquire(l.ctx, 1) != nil {
+	if l.request.header.Bulk && l.service.config.DB.Pacing.Wait(l.ctx, 0) != nil || scheduler.cores.Acquire(l.ctx, 1) != nil {
 		return errCancelled
 	}
 	if scheduler.yielder != nil {
 		scheduler.yielder.yield()
-	} else if l.request.header.Bulk && l.service.config.DB.AreQueriesDelayed() {
-		time.Sleep(timeSlice)
 	}
 	l.sliceStartedAt = time.Now()
 	return nil
@@ -151,7 +154,11 @@ func (l *longRequest) acquireCore() error {
 
 func (l *longRequest) releaseCore() {
 	if !l.sliceStartedAt.IsZero() {
-		l.runTime += time.Since(l.sliceStartedAt)
+		sliceTime := time.Since(l.sliceStartedAt)
+		if l.request.header.Bulk {
+			l.service.config.DB.Pacing.Charge(sliceTime)
+		}
+		l.runTime += sliceTime
 		l.sliceStartedAt = time.Time{}
 		l.service.long.cores.Release(1)
 	}
@@ -180,7 +187,7 @@ func (l *longRequest) isExpired(wasSetup bool) bool {
 func (l *longRequest) readPages() error {
 	batch := &l.request.pages.batch
 	batch.Owner = l
-	l.service.queue.Submit(batch)
+	l.service.devices.submitBatch(batch)
 	l.releaseCore()
 	// The device cannot cancel a read, so the buffers are in use until it has finished.
 	<-l.hasPages
@@ -190,6 +197,11 @@ func (l *longRequest) readPages() error {
 func (l *longRequest) reserveMemory(size int) error {
 	scheduler := l.service.long
 	l.neededBytes = min(largeEntryCopyCount*int64(size), scheduler.largeEntryBytes)
+	// A page is a little larger than its row, and that difference is not worth a second wait.
+	if size >= widerows.MinBytes && size > l.wideRowBytes+l.wideRowBytes/4 {
+		l.wideRowBytes = size
+		return errNeedsMemory
+	}
 	if l.neededBytes <= l.reservedBytes {
 		return nil
 	}
@@ -208,10 +220,12 @@ func (l *longRequest) waitForMemory() error {
 		return errCancelled
 	}
 	l.reservedBytes = l.neededBytes
+	l.wideRow = l.service.config.WideRows.Reserve(l.wideRowBytes)
 	return l.acquireCore()
 }
 
 func (l *longRequest) releaseMemory() {
 	l.service.long.largeEntryMemory.Release(l.reservedBytes)
 	l.reservedBytes = 0
+	l.wideRow.Release()
 }

@@ -10,13 +10,8 @@ import (
 	"ordex.invalid/ordex.git/internal/store/pagecache"
 )
 
-const (
-	// lookaheadCount is the number of items that are located together.
-	lookaheadCount = 32
-	// Of at least minPrefetchedRequestCount requests, the first prefetchedItemCount items are located together.
-	minPrefetchedRequestCount = 4
-	prefetchedItemCount       = 3
-)
+// lookaheadCount is the number of items that are located together.
+const lookaheadCount = 32
 
 // locatedItem is an item with the first page that it reads, and the last that it may read in the same file.
 type locatedItem struct {
@@ -27,6 +22,8 @@ type locatedItem struct {
 	file         *files.File
 	number, last int
 	hasDelta     bool
+	// recordHash is set only by prefetchRequests.
+	recordHash uint64
 }
 
 // lookahead locates the items after an executor's current one.
@@ -81,7 +78,11 @@ func (l *lookahead) releaseItems() {
 // locateItems follows a chain of pointers from each key to its page, and nearly every step misses the
 // CPU's caches. So it takes each step for all items in one loop, which prefetches for the next step.
 func (l *lookahead) locateItems(cache *pagecache.Cache, isReverse bool) {
-	items := l.items
+	locateFiles(l.items, isReverse)
+	locatePages(l.items, cache, isReverse)
+}
+
+func locateFiles(items []locatedItem, isReverse bool) {
 	for i := range items {
 		items[i].view.GetList().PrefetchKey(items[i].Start)
 	}
@@ -106,6 +107,11 @@ func (l *lookahead) locateItems(cache *pagecache.Cache, isReverse bool) {
 	}
 	for i := range items {
 		items[i].extent.Delta.PrefetchKey(items[i].Start)
+	}
+}
+
+func locatePages(items []locatedItem, cache *pagecache.Cache, isReverse bool) {
+	for i := range items {
 		if items[i].file != nil {
 			items[i].file.Index.Prefetch(items[i].Start)
 		}
@@ -150,61 +156,5 @@ func (item *locatedItem) findPages(isReverse bool) {
 		item.number, item.last = limit-1, first
 	default:
 		item.number, item.last = first, limit-1
-	}
-}
-
-// prefetchRequests locates the first items of requests only to load the CPU's caches. In a large cluster
-// a request has one or two keys, so its own misses cannot overlap.
-func (e *executor) prefetchRequests(requests []*request) {
-	prefetchPlannedPoints(requests, e.PageCache)
-	if len(requests) < minPrefetchedRequestCount {
-		return
-	}
-	l := &e.lookahead
-	for _, r := range requests {
-		if len(r.pages.runs) > 0 {
-			continue
-		}
-		reader, firstIndex := r.items, len(l.items)
-		l.addItems(e.Source, &reader, prefetchedItemCount)
-		e.request = r
-		if e.RowCache == nil || e.evaluator.Load(r.header.Program) != nil {
-			continue
-		}
-		for i := firstIndex; i < len(l.items); i++ {
-			e.RowCache.PrefetchBucket(e.computeRecordHash(&l.items[i].Item))
-		}
-	}
-	l.locateItems(e.PageCache, false)
-	l.releaseItems()
-}
-
-// prefetchPlannedPoints reloads what the points of resumed requests will read. A virtual CPU that has waited
-// for the device comes back with cold caches.
-func prefetchPlannedPoints(requests []*request, cache *pagecache.Cache) {
-	runs := func(yield func(*pageRun) bool) {
-		for _, r := range requests {
-			for index := range r.pages.runs {
-				if run := &r.pages.runs[index]; run.point.extent != nil && !yield(run) {
-					return
-				}
-			}
-		}
-	}
-	for run := range runs {
-		prefetch.Value(run.point.extent)
-		prefetch.Value(run.file)
-	}
-	for run := range runs {
-		prefetch.Value(run.point.extent.Delta)
-		run.file.Prefetch()
-	}
-	for run := range runs {
-		run.point.extent.Delta.PrefetchFilter()
-		run.file.Index.PrefetchModels()
-		cache.Prefetch(run.file.ID, run.file.Index.PageOffset(run.first))
-	}
-	for run := range runs {
-		run.point.extent.Delta.PrefetchKey(run.point.key)
 	}
 }

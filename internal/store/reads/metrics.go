@@ -33,11 +33,14 @@ func newLatencyHistograms(name, help, label string) *prometheus.HistogramVec {
 var (
 	readItems      = newCounter("read_items_total", "Points and spans that were read.")
 	readKeys       = newCounter("read_keys_total", "Keys that reads examined.")
+	blockKeys      = newCounter("column_scan_keys_total", "Examined keys that were filtered or aggregated by column.")
 	deltaItems     = newCounter("delta_read_items_total", "Points and spans that searched the delta.")
 	pageCacheHits  = newCounter("page_cache_hits_total", "Pages of segment files that the page cache served.")
 	rowCacheHits   = newCounter("row_cache_hits_total", "Points and spans that the row cache served.")
 	refusedReads   = newCounter("refused_reads_total", "Read requests that were refused because too many were waiting.")
 	cancelledReads = newCounter("cancelled_reads_total", "Long read requests that were stopped because their gateway abandoned them.")
+
+	deviceQueues = promauto.NewGauge(prometheus.GaugeOpts{Name: "ordex_store_device_queues", Help: "Queues over which the last device reads were spread, each with one core."})
 
 	readSeconds       = newLatencyHistograms("read_seconds", "Time from the arrival of a read request in the kernel to its reply, by path.", "path")
 	readSecondsByPath = [...]prometheus.Observer{
@@ -62,7 +65,11 @@ func observeSince(histogram prometheus.Observer, start time.Time) {
 
 // statistics count the work of an executor.
 type statistics struct {
-	itemCount, keyCount, deltaItemCount, pageCacheHitCount, rowCacheHitCount int
+	itemCount, keyCount, blockKeyCount, deltaItemCount, pageCacheHitCount, rowCacheHitCount int
+	// spilledItemCount items may have overlapped spilled intents.
+	spilledItemCount int
+	// missedRecordBytes estimates the size of the records that lookups did not find in the row cache.
+	missedRecordBytes int
 	// deltaReadTime is the time for which closed cursors have read Pebble's files.
 	deltaReadTime time.Duration
 }
@@ -70,6 +77,7 @@ type statistics struct {
 func (s *statistics) moveToCounters() {
 	readItems.Add(float64(s.itemCount))
 	readKeys.Add(float64(s.keyCount))
+	blockKeys.Add(float64(s.blockKeyCount))
 	deltaItems.Add(float64(s.deltaItemCount))
 	pageCacheHits.Add(float64(s.pageCacheHitCount))
 	rowCacheHits.Add(float64(s.rowCacheHitCount))

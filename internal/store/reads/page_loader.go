@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"hash/maphash"
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/data/segment"
@@ -10,13 +11,19 @@ import (
 // maxSuspensionCount is the number of times that one item starts over on the shared goroutines.
 const maxSuspensionCount = 2
 
+var pageHashSeed = maphash.MakeSeed()
+
 // pageLoader gets the pages of an executor's current item from the request's page set, the cache or the device.
 type pageLoader struct {
 	executor *executor
 	// buffer holds the last page that came from the cache.
 	buffer []byte
+	// loadCount counts the calls of GetPage.
+	loadCount int
 	// isFromCache describes the last page.
 	isFromCache bool
+	// hasNewDevicePage is set if the current item is the first to use a read of the device.
+	hasNewDevicePage bool
 	// expectedEntrySize accompanies errReplyFull.
 	expectedEntrySize int
 	// page decodes page pageNumber of pageFile, unless that is nil.
@@ -49,6 +56,7 @@ func (l *pageLoader) GetPage(file *files.File, number, last int) ([]byte, error)
 	e := l.executor
 	l.unloadPage()
 	l.isFromCache = false
+	l.loadCount++
 	e.scheduling.work += pageCost
 	pages := &e.request.pages
 	index := pages.findRun(file, number)
@@ -57,8 +65,7 @@ func (l *pageLoader) GetPage(file *files.File, number, last int) ([]byte, error)
 		if err := e.scheduling.admitSize(max(size, getMeanEntrySize(file))); err != nil {
 			return nil, err
 		}
-		l.buffer = slices.Grow(l.buffer[:0], size)[:size]
-		if e.PageCache.Get(file.ID, file.Index.PageOffset(number), l.buffer) {
+		if l.copyCachedPage(file, number) {
 			e.statistics.pageCacheHitCount++
 			l.isFromCache = true
 			return l.buffer, nil
@@ -73,7 +80,26 @@ func (l *pageLoader) GetPage(file *files.File, number, last int) ([]byte, error)
 		return nil, errUnreadable
 	}
 	l.isFromCache = run.isFromCache
+	l.recordDeviceRead(run)
 	return run.getPage(number), nil
+}
+
+// copyCachedPage reports whether the page cache has filled l.buffer.
+func (l *pageLoader) copyCachedPage(file *files.File, number int) bool {
+	l.unloadPage()
+	size := file.Index.PageSize(number)
+	l.buffer = slices.Grow(l.buffer[:0], size)[:size]
+	return l.executor.PageCache.Get(file.ID, file.Index.PageOffset(number), l.buffer)
+}
+
+// recordDeviceRead tells the balancer of a run that a lookup has read from the device, at its first use.
+func (l *pageLoader) recordDeviceRead(run *pageRun) {
+	e := l.executor
+	if run.isFromCache || run.isUsed || e.balancer == nil || e.request.header.Bulk {
+		return
+	}
+	run.isUsed, l.hasNewDevicePage = true, true
+	e.balancer.pageGhosts.recordAccess(maphash.Comparable(pageHashSeed, [2]uint64{run.file.ID, uint64(run.first)}), run.getSize())
 }
 
 // readFromDevice replaces the request's page set with one whose first run has page number.

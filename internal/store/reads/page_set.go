@@ -19,10 +19,10 @@ const (
 type pageRun struct {
 	file         *files.File
 	first, limit int
-	buffer       *device.Buffer
+	data         []byte
 	// point is the zero value unless the run was added for one.
-	point                  plannedPoint
-	isFromCache, isDamaged bool
+	point                          plannedPoint
+	isFromCache, isDamaged, isUsed bool
 	// mayBeRetried is set if the item may need further pages, and would then start over.
 	mayBeRetried bool
 }
@@ -42,10 +42,10 @@ func (r *pageRun) getSize() int {
 
 func (r *pageRun) getPage(number int) []byte {
 	if r.limit-r.first == 1 {
-		return r.buffer.Data
+		return r.data
 	}
 	index := r.file.Index
-	return r.buffer.Data[index.PageOffset(number)-index.PageOffset(r.first):][:index.PageSize(number)]
+	return r.data[index.PageOffset(number)-index.PageOffset(r.first):][:index.PageSize(number)]
 }
 
 // pageSet holds the pages of the next items of a request, and keeps their files open. It includes copies of
@@ -55,6 +55,9 @@ type pageSet struct {
 	runs  []pageRun
 	batch device.Batch
 	size  int
+	// buffers has the data of the runs, and spare, which no run has used yet.
+	buffers device.BufferList
+	spare   []byte
 	// searchStart is the index of the last run that was found, since items use the runs in order.
 	searchStart int
 	isVerified  bool
@@ -79,20 +82,32 @@ func (s *pageSet) addRun(run pageRun) {
 func (s *pageSet) prepareReads() {
 	for index := range s.runs {
 		if run := &s.runs[index]; !run.isFromCache {
-			run.buffer = device.AcquireBuffer(run.getSize())
-			s.batch.Reads = append(s.batch.Reads, device.Read{File: run.file.Device, Offset: run.file.Index.PageOffset(run.first), Buffer: run.buffer.Data})
+			run.data = s.acquireBuffer(run.getSize())
+			s.batch.Reads = append(s.batch.Reads, device.Read{File: run.file.Device, Offset: run.file.Index.PageOffset(run.first), Buffer: run.data})
 		}
 	}
 	s.isVerified = false
 	s.searchStart = 0
 }
 
+func (s *pageSet) acquireBuffer(size int) (data []byte) {
+	if len(s.spare) != size {
+		return s.buffers.Acquire(size)
+	}
+	data, s.spare = s.spare, nil
+	return data
+}
+
 // tryAddCached adds a run of one page if cache has it.
 func (s *pageSet) tryAddCached(cache *pagecache.Cache, run pageRun) bool {
-	run.buffer = device.AcquireBuffer(run.getSize())
-	run.isFromCache = cache.Get(run.file.ID, run.file.Index.PageOffset(run.first), run.buffer.Data)
+	// A spare buffer of another size would stay unused.
+	if run.getSize() != device.Alignment && !cache.Contains(run.file.ID, run.file.Index.PageOffset(run.first)) {
+		return false
+	}
+	run.data = s.acquireBuffer(run.getSize())
+	run.isFromCache = cache.Get(run.file.ID, run.file.Index.PageOffset(run.first), run.data)
 	if !run.isFromCache {
-		run.buffer.Release()
+		s.spare = run.data
 		return false
 	}
 	s.addRun(run)
@@ -169,9 +184,10 @@ func (s *pageSet) getAccess(run *pageRun) pagecache.Access {
 
 func (s *pageSet) clearPages() {
 	for _, run := range s.runs {
-		run.buffer.Release()
 		run.file.Release()
 	}
+	s.buffers.ReleaseAll()
+	s.spare = nil
 	clear(s.runs)
 	clear(s.batch.Reads)
 	s.runs, s.batch.Reads = s.runs[:0], s.batch.Reads[:0]

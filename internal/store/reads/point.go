@@ -1,8 +1,6 @@
 package reads
 
 import (
-	"bytes"
-
 	"ordex.invalid/ordex.git/internal/api/readwire"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/segment"
@@ -48,6 +46,9 @@ func (e *executor) readPoint() error {
 
 func (e *executor) findExtent(key []byte) *layout.Extent {
 	list := e.view.GetList()
+	if e.prepared[0].list == list {
+		return e.prepared[0].extent
+	}
 	if run := e.request.pages.findPlannedRun(key); run != nil && run.point.list == list {
 		return run.point.extent
 	}
@@ -69,37 +70,48 @@ func (e *executor) getSettledValue(file *files.File) (value []byte, exists bool,
 	case file.Err() != nil:
 		return nil, false, errUnreadable
 	}
-	if e.lookUpRecord(file) {
-		e.statistics.rowCacheHitCount++
-	} else if err := e.decodePoint(file); err != nil {
-		return nil, false, err
+	c := &e.cached
+	if !e.lookUpRecord(file) {
+		return e.decodePoint(file)
 	}
-	value, exists = bytes.CutPrefix(e.cached.record, []byte{pointExists})
-	return value, exists, nil
+	e.statistics.rowCacheHitCount++
+	_, packedValue := record(c.record).split()
+	c.value = file.Index.AppendUnpackedValue(c.value[:0], packedValue)
+	return c.value, len(c.record) > 0, nil
 }
 
-// decodePoint builds the record of the current key.
-func (e *executor) decodePoint(file *files.File) error {
+func (e *executor) getSelectedFields() segment.FieldMask {
+	return ^segment.FieldMask(e.evaluator.GetSkippedFields())
+}
+
+// decodePoint reads the current key from its page, and offers it to the row cache.
+func (e *executor) decodePoint(file *files.File) (value []byte, exists bool, err error) {
 	key, c := e.item.Start, &e.cached
 	number, found := e.findPage(file, key)
 	if !found {
-		return nil
+		return nil, false, nil
 	}
 	page, err := e.pages.loadPage(file, number)
 	if err != nil {
-		return err
+		return nil, false, err
 	}
-	if row, exists := page.SeekKey(key); exists {
-		c.record = page.AppendValue(append(c.record, pointExists), row, ^segment.FieldMask(e.evaluator.GetSkippedFields()))
+	row, exists := page.SeekKey(key)
+	if exists {
+		c.value = page.AppendValue(c.value[:0], row, e.getSelectedFields())
 	}
 	if err := page.Err(); err != nil {
 		file.ReportDamage(err)
-		return errUnreadable
+		return nil, false, errUnreadable
 	}
-	if e.shouldStoreRecord() {
-		e.storeRecord()
-	}
-	return nil
+	// The new record of a wide row keeps the fields of the old one, or two projections would keep replacing each other.
+	cachedFields, _ := record(c.record).split()
+	e.offerRecord(file, func(buffer []byte) ([]byte, bool) {
+		if !exists {
+			return buffer, true
+		}
+		return appendPointRecord(buffer, file.Index, page, row, cachedFields|e.getSelectedFields())
+	})
+	return c.value, exists, nil
 }
 
 func (e *executor) appendPoint(value []byte, exists bool) error {

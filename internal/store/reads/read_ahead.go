@@ -13,8 +13,8 @@ const (
 	// A span reads up to firstReadAheadSize at first, and four times as much after each miss.
 	firstReadAheadSize = 32 << 10
 	maxReadAheadSize   = 512 << 10
-	// maxDeltaProbeCount bounds the work of planning if most keys are in the delta.
-	maxDeltaProbeCount = 64
+	// Planning searches the delta up to maxDeltaProbeCount times, or until it has found maxDeltaHitCount keys, which are then searched twice.
+	maxDeltaProbeCount, maxDeltaHitCount = 64, 4
 )
 
 // readPlanner predicts the pages that the items of a request will miss. A wrong prediction costs only
@@ -22,8 +22,8 @@ const (
 type readPlanner struct {
 	*executor
 	// keyCount is at least what the planned items leave of the budget.
-	keyCount        int
-	deltaProbeCount int
+	keyCount                       int
+	deltaProbeCount, deltaHitCount int
 }
 
 func getMeanEntrySize(file *files.File) int {
@@ -73,7 +73,7 @@ func (p *readPlanner) planItem(item *locatedItem) (isCovered bool) {
 		return true
 	case item.End == nil && item.hasDelta && p.isInDelta(item):
 		return true
-	case p.hasRecord(file, &item.Item) && (item.End == nil || !item.view.GetList().DeltaMayOverlap(item.Start, item.End)):
+	case p.hasRecord(file, &item.Item):
 		return true
 	case file.Index.PageSize(number) > maxSharedEntryBytes:
 		return false
@@ -99,12 +99,16 @@ func (p *readPlanner) isInDelta(point *locatedItem) bool {
 		return false
 	}
 	// A span may be in the middle of using the cursor.
-	if p.item.End != nil || p.deltaProbeCount == maxDeltaProbeCount || !p.mayReadDelta() {
+	if p.item.End != nil || p.deltaProbeCount == maxDeltaProbeCount || p.deltaHitCount == maxDeltaHitCount || !p.mayReadDelta() {
 		return summary.IsComplete()
 	}
 	p.deltaProbeCount++
 	p.refreshDelta()
-	return p.delta.GetVersion(point.view.GetDeltaSpace(), key, p.request.header.Timestamp).Value != nil
+	isFound := p.delta.GetVersion(point.view.GetDeltaSpace(), key, p.request.header.Timestamp).Value != nil
+	if isFound {
+		p.deltaHitCount++
+	}
+	return isFound
 }
 
 // addRun adds the first page of item, and as many further uncached pages as it is expected to need and maxSize allows.

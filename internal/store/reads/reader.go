@@ -1,5 +1,7 @@
 package reads
 
+import "math"
+
 // Reader executes requests one at a time, with blocking reads and without scheduling. It is not safe for concurrent use.
 type Reader struct {
 	// Conditions describe the last request.
@@ -16,7 +18,8 @@ func NewReader(storage Storage) *Reader {
 
 // Execute appends the reply to the request in message. It fails only if message is malformed.
 func (r *Reader) Execute(reply, message []byte, limits Limits) ([]byte, error) {
-	current, err := newRequest(message)
+	current := requestPool.Get().(*request)
+	err := current.setMessage(message)
 	if err != nil {
 		return reply, err
 	}
@@ -30,6 +33,14 @@ func (r *Reader) Execute(reply, message []byte, limits Limits) ([]byte, error) {
 
 // ReleaseViews must precede any idle period, since views pin files and memtables.
 func (r *Reader) ReleaseViews() { r.executor.releaseViews() }
+
+// DisableBlocks makes scans rebuild every row, as a reference for tests.
+func (r *Reader) DisableBlocks() { r.executor.firstBlockKeyCount = math.MaxInt }
+
+// CountKeys returns the number of examined keys, and of those that were handled by column.
+func (r *Reader) CountKeys() (keyCount, blockKeyCount int) {
+	return r.executor.statistics.keyCount, r.executor.statistics.blockKeyCount
+}
 
 func (r *Reader) readPages() error {
 	reads := r.executor.request.pages.batch.Reads

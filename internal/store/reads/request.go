@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/base/prefetch"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/store/intents"
 )
@@ -82,6 +83,8 @@ type request struct {
 	pages      pageSet
 	// suspensionCount is the number of times that the next item has waited for the device.
 	suspensionCount int
+	// cacheMissCount is for readwire.SetCacheMissCount.
+	cacheMissCount int
 
 	conn *transport.Conn
 	// queuedAt is when the request entered the deviceAdmission, and isAdmitted is set once it has left that.
@@ -94,14 +97,25 @@ type request struct {
 
 var requestPool = sync.Pool{New: func() any { return new(request) }}
 
-// newRequest copies message. The caller sets the limits and calls restart.
-func newRequest(message []byte) (*request, error) {
-	r := requestPool.Get().(*request)
+// acquireRequests fills requests from the pool. They have left the CPU's caches since the last burst, so it overlaps their misses.
+func acquireRequests(requests []*request) {
+	for index := range requests {
+		requests[index] = requestPool.Get().(*request)
+		prefetch.Value(requests[index])
+	}
+	for _, r := range requests {
+		prefetch.Slice(r.message[:min(cap(r.message), maxPrefetchedMessageBytes)])
+		prefetch.Slice(r.reply[:min(cap(r.reply), maxPrefetchedMessageBytes)])
+	}
+}
+
+// setMessage copies message into a request from the pool. The caller sets the limits and calls restart.
+func (r *request) setMessage(message []byte) error {
 	r.message = append(r.message[:0], message...)
 	r.waitDeadline = time.Time{}
 	r.path = pathMemory
-	r.isAdmitted = false
-	return r, r.start.Reset(r.message, &r.header)
+	r.isAdmitted, r.cacheMissCount = false, 0
+	return r.start.Reset(r.message, &r.header)
 }
 
 // restart discards the results.

@@ -8,7 +8,9 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/readwire"
 	"ordex.invalid/ordex.git/internal/base/monotonic"
+	"ordex.invalid/ordex.git/internal/base/pacing"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/store/device"
 )
 
@@ -29,6 +31,8 @@ const (
 type round struct {
 	service  *Service
 	requests []*request
+	// shard gets the device reads. If it is nil, run chooses one.
+	shard *deviceShard
 	// isBurst is set if requests have just arrived, on one connection and on its goroutine.
 	isBurst bool
 
@@ -47,26 +51,49 @@ func (s *Service) runRound(requests []*request, mayBlock bool) {
 // run passes every request on, and returns the round to its pool.
 func (d *round) run(mayBlock bool) {
 	s := d.service
-	e := s.acquireExecutor(scheduling{admission: &s.admission, mayBlock: mayBlock, isDeltaSlow: time.Now().UnixNano() < s.deltaSlowUntil.Load()})
+	if d.shard == nil {
+		if !mayBlock {
+			d.divideForShards()
+		}
+		d.shard = s.devices.chooseShard()
+	}
+	d.shard.roundCount.Add(1)
+	e := s.acquireExecutor(scheduling{admission: &d.shard.admission, mayBlock: mayBlock, isDeltaSlow: time.Now().UnixNano() < s.deltaSlowUntil.Load()})
 	for len(d.requests) > 0 {
 		d.advanceRequests(e)
 		d.isBurst = false
-		d.requests = s.admission.appendAdmitted(truncate(d.requests))
+		d.requests = d.shard.admission.appendAdmitted(truncate(d.requests))
 	}
 	s.releaseExecutor(e)
+	d.shard.roundCount.Add(-1)
+	d.shard = nil
 	s.rounds.Put(d)
+}
+
+// divideForShards gives most of a large round to other rounds while several shards are active, since a round uses one.
+func (d *round) divideForShards() {
+	for d.service.devices.activeCount.Load() > 1 && len(d.requests) > 1 && countMessageBytes(d.requests) > maxRoundBytes {
+		keptCount := len(d.shareRequests(d.requests))
+		d.requests = slices.Delete(d.requests, keptCount, len(d.requests))
+	}
+}
+
+func countMessageBytes(requests []*request) (size int) {
+	for _, r := range requests {
+		size += len(r.message)
+	}
+	return size
 }
 
 func (d *round) advanceRequests(e *executor) {
 	work, remaining := 0, d.requests
-	isDeviceActive := monotonic.Instant(d.service.deferralDeadline.Load()) > monotonic.Now()
 	for index := 0; len(remaining) > 0; index++ {
 		if work >= flushWork {
 			work = 0
 			d.flush()
 			remaining = d.shareRequests(remaining)
 		}
-		if isDeviceActive && index%lookaheadCount == 0 {
+		if index%lookaheadCount == 0 {
 			e.prefetchRequests(remaining[:min(len(remaining), lookaheadCount)])
 		}
 		if len(remaining) > 1 {
@@ -112,7 +139,7 @@ func (d *round) advanceRequest(e *executor, r *request) (work int) {
 		d.queueReads(r)
 	case errors.Is(err, errDeviceBusy):
 		r.pages.clearPages()
-		if !d.service.admission.tryEnqueue(r) {
+		if !d.shard.admission.tryEnqueue(r) {
 			d.refuseRequest(r)
 		}
 	case errors.Is(err, errMayBlock):
@@ -142,7 +169,9 @@ func (d *round) completeRequest(r *request) {
 }
 
 func (d *round) answerRequest(r *request) {
-	r.appendReply()
+	if serviceTime := r.appendReply(); !r.header.Bulk {
+		d.service.config.DB.Pacing.RecordLatency(pacing.Page, serviceTime)
+	}
 	if !slices.Contains(d.unflushed, r.conn) {
 		d.unflushed = append(d.unflushed, r.conn)
 	}
@@ -162,8 +191,11 @@ func (d *round) startLongRequest(r *request) {
 }
 
 func (d *round) queueReads(r *request) {
-	d.service.admission.deviceBytes.Add(int64(r.pages.size))
+	d.shard.admission.deviceBytes.Add(int64(r.pages.size))
 	r.path = max(r.path, pathDevice)
+	if s := d.service; s.config.PageCache.IsFull() && s.node.GetClusterVersion() >= version.Sale {
+		r.cacheMissCount += len(r.pages.batch.Reads)
+	}
 	r.pages.batch.Owner = r
 	d.batches = append(d.batches, &r.pages.batch)
 }
@@ -173,7 +205,7 @@ func (d *round) flush() {
 	s := d.service
 	d.deferBurstReplies()
 	s.tasks.Add(len(d.batches))
-	s.queue.Submit(d.batches...)
+	d.shard.queue.Submit(d.batches...)
 	d.batches = truncate(d.batches)
 
 	for group := range slices.Chunk(d.blocking, blockingGroupSize) {
@@ -192,7 +224,7 @@ func (d *round) flush() {
 }
 
 // deferBurstReplies lets the cached replies of a burst leave with its first reply from the device. A socket
-// write costs as much as many keys, and a page waits for its slowest key anyway (journal/fleet-tail.md).
+// write costs as much as many keys, and a page waits for its slowest key anyway (journal/decisions/fleet-tail.md).
 func (d *round) deferBurstReplies() {
 	if !d.isBurst || len(d.batches) == 0 || len(d.unflushed) == 0 {
 		return
@@ -217,14 +249,16 @@ func (d *round) deferRequests(requests []*request, run func([]*request)) {
 }
 
 // appendReply adds the reply to the connection's buffer.
-func (r *request) appendReply() {
-	serviceTime := time.Since(r.arrivedAt)
+func (r *request) appendReply() (serviceTime time.Duration) {
+	serviceTime = time.Since(r.arrivedAt)
 	readSecondsByPath[r.path].Observe(serviceTime.Seconds())
 	readwire.SetServiceTime(r.reply, serviceTime)
+	readwire.SetCacheMissCount(r.reply, r.cacheMissCount)
 	err := r.conn.Append(readwire.MethodReply, r.reply)
 	if err != nil && r.conn.IsConnected() {
 		r.closeConnection(err)
 	}
+	return serviceTime
 }
 
 // closeConnection makes the gateway retry all its requests, since r will get no reply.

@@ -13,6 +13,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/monotonic"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/store/device"
+	"ordex.invalid/ordex.git/internal/store/widerows"
 )
 
 const (
@@ -28,6 +29,8 @@ type Config struct {
 	Waiter Waiter
 	// BufferBytes bounds the memory of all unanswered requests.
 	BufferBytes int64
+	// WideRows, unless nil, admits the requests that read a wide entry.
+	WideRows *widerows.Budget
 	// CoreCount is the number of goroutines that can run at once.
 	CoreCount int
 	// IsSimulated selects device.NewBlockingQueue.
@@ -37,11 +40,12 @@ type Config struct {
 // Service answers the read requests of all connections.
 type Service struct {
 	config Config
-	// ctx ends when the service closes, and tasks counts its goroutines and its batches in the queue.
+	node   *transport.Node
+	// ctx ends when the service closes, and tasks counts its goroutines and its batches in the queues.
 	ctx       context.Context
 	cancel    context.CancelFunc
 	tasks     sync.WaitGroup
-	queue     *device.Queue
+	devices   *deviceShards
 	executors sync.Pool
 	rounds    sync.Pool
 	long      *longScheduler
@@ -49,7 +53,6 @@ type Service struct {
 	// waitingMemory is charged for requests that wait for anything but the device.
 	waitingMemory *semaphore.Weighted
 	blockingSlots *blockingSlots
-	admission     deviceAdmission
 	// deltaSlowUntil is in Unix nanoseconds.
 	deltaSlowUntil atomic.Int64
 	// deferralDeadline is the monotonic.Instant until which cached replies may wait for the device.
@@ -67,20 +70,16 @@ func NewService(config Config) (*Service, error) {
 		config: config, long: long,
 		waitingMemory: semaphore.NewWeighted(config.BufferBytes / 8), blockingSlots: newBlockingSlots(config.BufferBytes / 8),
 	}
-	s.admission.maxQueuedBytes = config.BufferBytes / 4
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.executors.New = func() any { return newExecutor(&s.config.Storage) }
 	s.rounds.New = func() any { return &round{service: s} }
-	newQueue := device.NewQueue
-	if config.IsSimulated {
-		newQueue = device.NewBlockingQueue
-	}
-	s.queue = newQueue(s.resumeAfterReads)
+	s.devices = newDeviceShards(&config, config.BufferBytes/4, s.resumeAfterReads)
 	return s, nil
 }
 
 // Register makes the service handle the read messages of node.
 func (s *Service) Register(node *transport.Node) {
+	s.node = node
 	node.HandleMessages(readwire.MethodRequest, func(conn *transport.Conn) transport.MessageHandler {
 		return &requestHandler{service: s, conn: conn}
 	})
@@ -93,7 +92,7 @@ func (s *Service) Register(node *transport.Node) {
 func (s *Service) Close() error {
 	s.cancel()
 	s.tasks.Wait()
-	return errors.Join(s.queue.Close(), s.long.close())
+	return errors.Join(s.devices.close(), s.long.close())
 }
 
 func (s *Service) acquireExecutor(permissions scheduling) *executor {
@@ -110,15 +109,22 @@ func (s *Service) releaseExecutor(e *executor) {
 	}
 	s.blockingSlots.recordValueSize(e.scheduling.largestValueBytes)
 	s.config.DB.RecordReads(e.statistics.itemCount)
+	if count := e.statistics.deltaItemCount + e.statistics.spilledItemCount; count > 0 {
+		s.config.DB.RecordDeltaReads(count)
+	}
+	if missedBytes := e.statistics.missedRecordBytes; missedBytes > 0 && e.balancer.addMissedBytes(int64(missedBytes)) {
+		s.tasks.Go(e.balancer.rebalance)
+	}
 	e.statistics.moveToCounters()
-	if cap(e.cached.record)+cap(e.pages.buffer)+cap(e.span.data)+cap(e.span.spare) <= maxPooledExecutorBytes {
+	if e.scheduling.largestValueBytes < widerows.MinBytes && cap(e.cached.value)+cap(e.pages.buffer)+cap(e.span.data)+cap(e.span.spare) <= maxPooledExecutorBytes {
 		s.executors.Put(e)
 	}
 }
 
 // resumeAfterReads receives the page sets that the device has read.
-func (s *Service) resumeAfterReads(completed []*device.Batch) {
-	s.deferralDeadline.Store(int64(monotonic.Now() + maxReplyDeferral))
+func (s *Service) resumeAfterReads(shard *deviceShard, completed []*device.Batch) {
+	now := monotonic.Now()
+	s.deferralDeadline.Store(int64(now + maxReplyDeferral))
 	current := s.rounds.Get().(*round)
 	for _, batch := range completed {
 		switch owner := batch.Owner.(type) {
@@ -127,7 +133,7 @@ func (s *Service) resumeAfterReads(completed []*device.Batch) {
 		case *keyFinder:
 			owner.hasPages <- struct{}{}
 		case *request:
-			s.admission.deviceBytes.Add(-int64(owner.pages.size))
+			shard.admission.deviceBytes.Add(-int64(owner.pages.size))
 			current.requests = append(current.requests, owner)
 		}
 	}
@@ -136,6 +142,8 @@ func (s *Service) resumeAfterReads(completed []*device.Batch) {
 		s.rounds.Put(current)
 		return
 	}
+	s.devices.updateActiveCount(now)
+	current.shard = shard
 	current.run(false)
 	s.tasks.Add(-count)
 }

@@ -15,6 +15,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/readwire"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/store/device"
 	"ordex.invalid/ordex.git/internal/store/layout"
 )
@@ -57,9 +58,28 @@ func TestSpansReadAhead(t *testing.T) {
 	}
 }
 
+func TestLoadSamplesCountEveryKeyOfASpan(t *testing.T) {
+	const spanCount, rowLimit = 100, 700
+	var upperKeyCount atomic.Uint64
+	f := newFixture(t, fixtureOptions{rowCount: 10_000, getText: getShortText, configure: func(f *fixture) {
+		f.group.recordReads = func(key []byte, keyCount uint64) {
+			if string(key) >= string(buildKey(5000)) {
+				upperKeyCount.Add(keyCount)
+			}
+		}
+	}})
+	// Each span starts at the first row, but reads only rows of the upper half.
+	span := buildSpan(0, 9000)
+	span.RowLimit = rowLimit
+	for range spanCount {
+		f.readItems(readwire.Header{Reverse: true}, span)
+	}
+	require.InEpsilon(t, spanCount*rowLimit, upperKeyCount.Load(), 0.2)
+}
+
 func TestDamagedPageIsUnavailableAndReported(t *testing.T) {
 	f := newFixture(t, fixtureOptions{rowCount: 20_000, getText: getShortText, pageCacheBytes: 16 << 20})
-	file := f.group.list.Find(buildKey(0)).File
+	file := f.group.GetList().Find(buildKey(0)).File
 	paths, _ := filepath.Glob(filepath.Join(f.directory, file.Checksum.String()+"*"))
 	output, err := os.OpenFile(paths[0], os.O_WRONLY, 0)
 	require.NoError(t, err)
@@ -156,7 +176,7 @@ func TestStalledDeviceBoundsQueueAndDelaysNoCachedKey(t *testing.T) {
 	for _, isBulk := range []bool{false, true} {
 		isReleased := make(chan struct{})
 		f := newFixture(t, fixtureOptions{rowCount: 30_000, getText: getShortText, bufferBytes: 64 << 10, configure: func(f *fixture) {
-			file := f.group.list.Find(buildKey(0)).File
+			file := f.group.GetList().Find(buildKey(0)).File
 			file.Device = device.WrapFile(stalledFile{file.Device, isReleased})
 		}})
 		f.readItems(readwire.Header{}, buildPoint(29_000))
@@ -282,4 +302,27 @@ func TestRepeatedRowsAreCachedAlthoughTheirPagesDoNotFit(t *testing.T) {
 	getReadCount := trackMetric(t, "device_reads_total", "")
 	f.readItems(readwire.Header{}, buildScatteredPoints(200)...)
 	require.Less(t, getReadCount(), 20)
+}
+
+func TestReplyCountsMissesOfFullCachesFromVersion4On(t *testing.T) {
+	const rowCount, pointCount = 50_000, 100
+	for _, test := range []struct {
+		clusterVersion version.Cluster
+		pageCacheBytes int64
+		expectsMisses  bool
+	}{{version.Sale - 1, 0, false}, {version.Sale, 64 << 20, false}, {version.Sale, 0, true}} {
+		f := newFixture(t, fixtureOptions{rowCount: rowCount, getText: getShortText, pageCacheBytes: test.pageCacheBytes})
+		f.service.node.RaiseClusterVersion(test.clusterVersion)
+		var reply readwire.ReplyReader
+		for _, firstID := range []int{0, rowCount / 2} {
+			points := make([]readwire.Item, pointCount)
+			for index := range points {
+				points[index] = buildPoint(firstID + index*rowCount/2/pointCount)
+			}
+			f.sendMessages(readwire.MethodRequest, f.buildRequest(readwire.Header{}, 0, points...))
+			require.NoError(t, reply.Reset(<-f.replies))
+			require.Equal(t, pointCount, reply.KeysRead)
+		}
+		require.Equal(t, test.expectsMisses, reply.CacheMissCount > 0, "%+v", test)
+	}
 }

@@ -15,8 +15,8 @@ type Source interface {
 	AcquireReadView(groupID uint32) View
 	// GetChangeCount dates a cursor that is opened after the call.
 	GetChangeCount() uint64
-	// RecordReads attributes itemCount items to key, for load balancing.
-	RecordReads(groupID uint32, key []byte, itemCount uint64)
+	// RecordReads attributes keyCount examined keys to key, for load balancing.
+	RecordReads(groupID uint32, key []byte, keyCount uint64)
 }
 
 // View is one group at one time. The intents, delta filter results and cursors that are taken between
@@ -27,6 +27,7 @@ type View interface {
 	CheckRead(header *readwire.Header, group *readwire.Group) (code readwire.Code, isLagging bool)
 	GetList() *layout.List
 	GetIntents() *intents.Table
+	GetDeletedSpans() *layout.DeletedSpans
 	// GetDeltaSpace returns the space of the group's versions.
 	GetDeltaSpace() disk.Space
 	// HasChangedSince reports whether a cursor of that date lacks data of the group.

@@ -3,6 +3,7 @@ package reads
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 
 	"ordex.invalid/ordex.git/internal/api/readwire"
 	"ordex.invalid/ordex.git/internal/data/encoding"
@@ -14,6 +15,9 @@ import (
 	"ordex.invalid/ordex.git/internal/store/layout"
 )
 
+// A span handles defaultFirstBlockKeyCount keys as rows, which suffice for most lookups. Its first block then has firstBlockRowCount rows.
+const defaultFirstBlockKeyCount, firstBlockRowCount = 12, 64
+
 func (e *executor) readSpan() error {
 	overlay := &e.overlay
 	overlay.Reset(&e.item)
@@ -24,6 +28,10 @@ func (e *executor) readSpan() error {
 		}
 	}
 	usesDelta, onlyFile := e.locateSpan(prefix)
+	var deleted []layout.DeletedSpan
+	if usesDelta && !e.request.header.Reverse {
+		deleted = e.view.GetDeletedSpans().ListOverlapping(overlay.Start, overlay.End)
+	}
 	if err := e.confirmView(usesDelta && overlay.Code == readwire.Complete); err != nil {
 		return err
 	}
@@ -31,17 +39,23 @@ func (e *executor) readSpan() error {
 		e.request.appendCode(overlay.Code)
 		return nil
 	}
-	if usesDelta || len(overlay.Writes) > 0 || overlay.IsClipped {
+	if overlay.IsClipped || len(deleted) > 0 || onlyFile != nil && onlyFile.Err() != nil {
 		onlyFile = nil
 	}
-	if e.lookUpRecord(onlyFile) && e.appendCachedSpan() {
-		return nil
+	e.merged.Reset(e.view.GetList(), &e.delta, e.view.GetDeltaSpace())
+	hasRecord, loadCount := e.lookUpRecord(onlyFile), e.pages.loadCount
+	if hasRecord {
+		_, excerpt := record(e.cached.record).split()
+		e.merged.SetExcerpt(excerpt, onlyFile)
 	}
-	resultStart := len(e.request.reply)
-	if err := e.scanSpan(usesDelta); err != nil {
+	if err := e.scanSpan(usesDelta, deleted); err != nil {
 		return err
 	}
-	e.storeSpan(e.request.reply[resultStart:])
+	if e.pages.loadCount > loadCount {
+		e.offerSpan(onlyFile)
+	} else if hasRecord {
+		e.statistics.rowCacheHitCount++
+	}
 	return nil
 }
 
@@ -58,13 +72,16 @@ func (e *executor) locateSpan(prefix []byte) (usesDelta bool, onlyFile *files.Fi
 }
 
 // scanSpan appends the result of the current span.
-func (e *executor) scanSpan(usesDelta bool) error {
+func (e *executor) scanSpan(usesDelta bool, deleted []layout.DeletedSpan) error {
 	header := &e.request.header
 	e.span.reset()
-	e.merged.Reset(e.view.GetList(), &e.delta, e.view.GetDeltaSpace())
 	e.merged.SetPageSource(&e.pages)
-	e.merged.SetSelection(segment.FieldMask(e.evaluator.GetSkippedFields()), e.evaluator.GetFieldConditions())
-	e.merged.ScanLayers(e.overlay.Start, e.overlay.End, header.Timestamp, header.Reverse, usesDelta, e.span.mergeEntry)
+	e.merged.SetSkippedFields(^e.getSelectedFields())
+	if usesDelta && !header.Reverse {
+		e.scanAroundDeleted(deleted)
+	} else {
+		e.merged.ScanLayers(e.overlay.Start, e.overlay.End, header.Timestamp, header.Reverse, usesDelta, e.span.mergeEntry)
+	}
 	err := e.merged.Err()
 	if isInterruption(err) {
 		return err
@@ -88,6 +105,9 @@ type spanProgress struct {
 	// pending is the part of the overlay that the scan has not reached.
 	pending            []intents.VisibleWrite
 	keyCount, rowCount int
+	// Blocks are used from nextBlockKeyCount keys on.
+	nextBlockKeyCount int
+	blockProgram      *pushdown.BlockProgram
 	// partialBytes is reserved for the partial results of the combiner.
 	partialBytes int
 
@@ -98,7 +118,7 @@ type spanProgress struct {
 }
 
 func (w *spanWriter) reset() {
-	w.spanProgress = spanProgress{pending: w.executor.overlay.Writes}
+	w.spanProgress = spanProgress{pending: w.executor.overlay.Writes, nextBlockKeyCount: w.executor.firstBlockKeyCount}
 	w.data, w.resumeKey = w.data[:0], w.resumeKey[:0]
 	w.combiner.Reset(&w.executor.evaluator)
 }
@@ -115,7 +135,40 @@ func (w *spanWriter) mergeEntry(entry layout.Entry) bool {
 			return isContinued
 		}
 	}
-	return w.addKey(entry.Key, entry.Value, entry.IsLive)
+	if !w.addKey(entry.Key, entry.Value, entry.IsLive) {
+		return false
+	}
+	if w.keyCount >= w.nextBlockKeyCount {
+		w.consumeRows()
+	}
+	return true
+}
+
+// consumeRows runs the program on the columns of the next settled rows, as far as those add no entry to the result.
+func (w *spanWriter) consumeRows() {
+	e := w.executor
+	if w.blockProgram == nil {
+		w.blockProgram = e.evaluator.StartBlockProgram(&w.combiner)
+	}
+	program := w.blockProgram
+	if program == nil || w.isAtOwnLimit() {
+		w.nextBlockKeyCount = math.MaxInt
+		return
+	}
+	// A block grows with the scan, so that one that stops early has evaluated few rows in vain.
+	options := segment.ConsumeOptions{
+		RowCount:         e.request.budget.keyCount,
+		MaxBlockRowCount: min(max(min(w.keyCount, maxBlockWork/e.scheduling.lastEntryCost), firstBlockRowCount), program.MaxRowCount),
+	}
+	if keyLimit := e.request.header.SpanKeyLimit; keyLimit > 0 {
+		options.RowCount = min(options.RowCount, keyLimit-w.keyCount)
+	}
+	if len(w.pending) > 0 {
+		options.StopKey = w.pending[0].Key
+	}
+	count := e.merged.ConsumeRows(program, &options)
+	w.keyCount += count
+	e.chargeConsumedRows(count)
 }
 
 func (w *spanWriter) addPendingWrite() bool {
@@ -158,11 +211,8 @@ func (w *spanWriter) addKey(key, value []byte, exists bool) bool {
 		return w.stopBefore(key)
 	}
 	w.keyCount++
-	// Skipped keys count only now, so that they cannot stop the span before it has made progress.
-	skippedCount := e.merged.TakeSkippedCount()
-	if skippedCount > 0 {
-		w.keyCount += skippedCount
-		e.chargeSkippedEntries(skippedCount)
+	if w.keyCount > e.sampleCountdown && len(e.sampledKey) == 0 {
+		e.sampledKey = append(e.sampledKey, key...)
 	}
 	return true
 }

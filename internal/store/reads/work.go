@@ -13,6 +13,8 @@ const (
 	programBytesPerPass = 64
 	// clockInterval is the work between two readings of the clock.
 	clockInterval = 200_000
+	// maxBlockWork bounds the estimate for a block, which is that of its rows.
+	maxBlockWork = 4 * clockInterval
 	// A request leaves a shared goroutine after both maxSharedWork and maxSharedTime. The clock alone
 	// would demote a small request whose thread was descheduled.
 	maxSharedWork = 1_000_000
@@ -85,7 +87,6 @@ func (e *executor) chargeEntry(value []byte) error {
 	if s.work < s.nextCheckWork && len(value) <= maxSharedEntryBytes {
 		return nil
 	}
-	s.largestValueBytes = max(s.largestValueBytes, len(value))
 	if err := s.admitSize(len(value)); err != nil {
 		return err
 	}
@@ -104,18 +105,20 @@ func (e *executor) chargeEntry(value []byte) error {
 	return nil
 }
 
-// chargeSkippedEntries counts entries that were rejected undecoded, and are assumed to resemble the last one.
-func (e *executor) chargeSkippedEntries(count int) {
+// chargeConsumedRows counts the rows of a block, which are assumed to resemble the last entry.
+func (e *executor) chargeConsumedRows(count int) {
+	e.statistics.blockKeyCount += count
 	e.request.budget.countKeys(count)
 	e.scheduling.work += count * (e.scheduling.lastEntryCost - entryCost)
 }
 
 // admitSize precedes the handling of a page or an entry.
 func (s *scheduling) admitSize(size int) error {
-	switch {
-	case size <= maxSharedEntryBytes:
+	if size <= maxSharedEntryBytes {
 		return nil
-	case s.dedicated == nil:
+	}
+	s.largestValueBytes = max(s.largestValueBytes, size)
+	if s.dedicated == nil {
 		return errIsLong
 	}
 	return s.dedicated.reserveMemory(size)

@@ -31,6 +31,10 @@ func (s *Suite) measureOverloadFromDisk(ctx context.Context) error {
 	return s.runOnDiskServers(ctx, false, func(ctx context.Context, _ *regexp.Regexp) error { return s.measureOverload(ctx) })
 }
 
+func (s *Suite) measureHotRowFromDisk(ctx context.Context) error {
+	return s.runOnDiskServers(ctx, false, func(ctx context.Context, _ *regexp.Regexp) error { return s.measureHotRow(ctx) })
+}
+
 func (s *Suite) compareFromDisk(ctx context.Context, filter *regexp.Regexp) (err error) {
 	c := diskComparison{Suite: s, filter: filter}
 	if s.IsMachineDedicated {

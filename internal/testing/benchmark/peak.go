@@ -1,9 +1,9 @@
 package benchmark
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"time"
 
 	"ordex.invalid/ordex.git/internal/tools/workload"
 )
@@ -13,20 +13,22 @@ func (s *Server) getOpenLoopOptions(mix string, rate float64) workload.RunOption
 	return workload.RunOptions{Mix: mix, Rate: rate, ConnectionCount: 2 * s.saturatingConnectionCount}
 }
 
+func (s *Server) getPeakMix() string { return cmp.Or(s.peakMix, "peak") }
+
 // offeredPercents are the open-loop rates to try, relative to the closed-loop rate.
 var offeredPercents = []float64{10, 30, 50, 60, 70, 80, 90, 100, 115, 130}
 
 // findPeakRate raises the open-loop rate of the peak mix, and returns the highest rate at which every
 // p99 met its limit. It ends after two misses in a row.
 func (s *Suite) findPeakRate(ctx context.Context, title string, server *Server) (float64, error) {
-	saturated, err := s.runMix(ctx, server, server.getSaturatingOptions("peak"))
+	saturated, err := s.runMix(ctx, server, server.getSaturatingOptions(server.getPeakMix()))
 	if err != nil {
 		return 0, err
 	}
 	peakRate := 0.0
 	for step, missCount := 0, 0; missCount < 2 && step < len(offeredPercents); step++ {
 		rate := saturated.Rate * offeredPercents[step] / 100
-		sample, err := s.runMix(ctx, server, server.getOpenLoopOptions("peak", rate))
+		sample, err := s.runMix(ctx, server, server.getOpenLoopOptions(server.getPeakMix(), rate))
 		if err != nil {
 			return 0, err
 		}
@@ -60,35 +62,35 @@ func (s *Suite) comparePeak(ctx context.Context, title string, servers ...*Serve
 		if err != nil {
 			return err
 		}
-		trials = append(trials, s.newMixTrial(server.Name, server, server.getOpenLoopOptions("peak", rate)))
+		trials = append(trials, s.newMixTrial(server.Name, server, server.getOpenLoopOptions(server.getPeakMix(), rate)))
 	}
 	return s.Compare(ctx, title, []Metric{GoodputPerCore, goodput, TailLatency}, trials...)
 }
+
+const (
+	defaultFixedRate = 5000
+	// The shop of the fixed-rate scenario has so many ranges per store and hash buckets, so that all stores share its pages and checkouts.
+	scatteredRangesPerStore, scatteredBucketCount = 8, 16
+)
+
+// measureFixedRate offers one open-loop rate of the peak mix to a cluster of any width.
+func (s *Suite) measureFixedRate(ctx context.Context) error {
+	load := workload.LoadOptions{RangeCount: int64(scatteredRangesPerStore * s.StoreCount), BucketCount: scatteredBucketCount}
+	return s.runWithShop(ctx, load, nil, func(shop administeredShop) error {
+		if err := s.fillCaches(ctx, shop.Server); err != nil {
+			return err
+		}
+		rate := cmp.Or(s.Rate, defaultFixedRate)
+		return s.Compare(ctx, fmt.Sprintf("`peak` at %.0f reads/s on %d stores", rate, s.StoreCount), []Metric{CPUPerQuery, MedianLatency, TailLatency, joinLatency, sellerPageLatency},
+			s.newMixTrial(shop.Name, shop.Server, shop.getOpenLoopOptions("peak", rate)))
+	})
+}
+
+var sellerPageLatency = Metric{"p99 ms of `seller_page`", func(s Sample) float64 { return s.SellerPageP99 }}
 
 func (s *Suite) measurePeak(ctx context.Context) error {
 	if err := s.startShopServers(ctx, true); err != nil {
 		return err
 	}
 	return s.comparePeak(ctx, "`peak`", s.ordex, s.postgres)
-}
-
-func (s *Suite) measureOverload(ctx context.Context) error {
-	if err := s.startShopServers(ctx, false); err != nil {
-		return err
-	}
-	rate, err := s.getPeakRate(ctx, "`peak`", s.ordex)
-	if err != nil {
-		return err
-	}
-	// The excess must reach the server, and not queue for a connection in the driver.
-	overload := s.ordex.getOpenLoopOptions("peak", 2*rate)
-	overload.ConnectionCount, overload.MaxQueueDelay = 4*overload.ConnectionCount, 5*time.Millisecond
-	series, err := s.Alternate(ctx, "`peak`", s.newMixTrial("twice the peak rate", s.ordex, overload),
-		s.newMixTrial("peak rate", s.ordex, s.ordex.getOpenLoopOptions("peak", rate)))
-	if err != nil {
-		return err
-	}
-	s.Report.Add("Overload", goodput, series...)
-	s.Report.Add("Overload", Metric{"p99 ms of refusals", func(s Sample) float64 { return s.RefusalP99 }}, series[0])
-	return nil
 }

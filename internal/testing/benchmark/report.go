@@ -4,6 +4,7 @@ import (
 	"encoding/csv"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -13,8 +14,8 @@ import (
 
 // Report collects the results of a suite.
 type Report struct {
-	rows  []reportRow
-	curve [][]string
+	rows             []reportRow
+	curve, intervals [][]string
 }
 
 type reportRow struct {
@@ -36,6 +37,12 @@ func (r *Report) addCurvePoint(title, server string, offeredRate float64, sample
 	r.curve = append(r.curve, point)
 }
 
+func (r *Report) addInterval(number int, steps string, figures map[string]float64) {
+	for _, name := range slices.Sorted(maps.Keys(figures)) {
+		r.intervals = append(r.intervals, []string{strconv.Itoa(number), steps, name, strconv.FormatFloat(figures[name], 'f', 2, 64)})
+	}
+}
+
 // WriteTable prints the rows as Markdown, each figure as the median and the range of its samples.
 func (r *Report) WriteTable(output io.Writer) {
 	fmt.Fprintln(output, "| Measure | Subject | Reference | Ratio |\n| --- | --- | --- | --: |")
@@ -55,6 +62,11 @@ func (r *Report) WriteTable(output io.Writer) {
 func (r *Report) WriteCurve(output io.Writer) error {
 	header := []string{"scenario", "server", "offered_per_second", "goodput_per_second", "busy_cores", "p50_ms", "p99_ms"}
 	return csv.NewWriter(output).WriteAll(append([][]string{header}, r.curve...))
+}
+
+// WriteIntervals prints the figures of each interval of the soak scenario as CSV.
+func (r *Report) WriteIntervals(output io.Writer) error {
+	return csv.NewWriter(output).WriteAll(append([][]string{{"interval", "steps", "figure", "value"}}, r.intervals...))
 }
 
 func summarize(series Series, metric Metric) (median float64, text string) {

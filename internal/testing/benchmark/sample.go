@@ -30,6 +30,10 @@ type Sample struct {
 	P50, P99 float64
 	// CheckoutP99 is that of the small writes of a mix.
 	CheckoutP99 float64
+	// JoinP99 is that of `history` in a mix.
+	JoinP99 float64
+	// SellerPageP99 is that of `seller_page`.
+	SellerPageP99 float64
 	// StoreResidentBytes is the largest peak RSS of a store since it started.
 	StoreResidentBytes float64
 	// IsWithinLimits reports that the p99 of every query met its limit.
@@ -38,13 +42,27 @@ type Sample struct {
 	RefusalP99 float64
 	// HeapBytes is the gateways' largest heap during an export.
 	HeapBytes float64
+	// Seconds is the duration of an operation, such as the growth of a cluster.
+	Seconds float64
+	// ReplicasPerStore is the highest count of any store after that operation.
+	ReplicasPerStore float64
 	// Errors has the failed requests of a mix by class. The percentiles count each as a timeout.
 	Errors map[string]*workload.ErrorResult
+	// Timeline has the seconds of a mix.
+	Timeline []workload.Second
+	// Figures has the measurements of one interval of the soak scenario by name.
+	Figures map[string]float64
 }
 
 func (s Sample) String() string {
+	if s.Rate == 0 && s.Seconds > 0 {
+		return fmt.Sprintf("%.1f s", s.Seconds)
+	}
 	parts := []string{fmt.Sprintf("%.0f/s, goodput %.0f/s, %.2f cores, %.1f µs CPU each, p50 %.2f ms, p99 %.2f ms",
 		s.Rate, s.Goodput, s.BusyCores, CPUPerQuery.Get(s), s.P50, s.P99)}
+	if s.Seconds > 0 {
+		parts[0] = fmt.Sprintf("%.1f s, %.2f cores, p99 %.1f, %.1f and %.1f ms", s.Seconds, s.BusyCores, s.P99, s.JoinP99, s.CheckoutP99)
+	}
 	for _, class := range slices.Sorted(maps.Keys(s.Errors)) {
 		parts = append(parts, fmt.Sprintf("%d failed (%s)", s.Errors[class].Count, class))
 	}
@@ -105,29 +123,53 @@ func (m *cpuMeter) stop() {
 	m.kernelCores = readKernelTimes().getIncrease(m.startKernelTimes).Seconds() / time.Since(m.startTime).Seconds()
 }
 
+// errRunEnded is the cause with which a context ends runMix early, without failing it.
+var errRunEnded = errors.New("the run has ended")
+
 // runMix runs the shop driver. A wrong answer is an error.
 func (s *Suite) runMix(ctx context.Context, server *Server, options workload.RunOptions) (Sample, error) {
 	meter := cpuMeter{server: server}
 	options.DSNs = server.DSNs
 	options.Warmup, options.Duration = s.Warmup, s.Duration
 	options.ConnectionCount = cmp.Or(options.ConnectionCount, s.ConnectionCount)
-	options.OnMeasurementStart, options.OnMeasurementEnd = meter.start, meter.stop
+	onStart := options.OnMeasurementStart
+	options.OnMeasurementEnd, options.OnMeasurementStart = meter.stop, func() {
+		meter.start()
+		if onStart != nil {
+			onStart()
+		}
+	}
 	result, err := workload.Run(ctx, options)
 	if err != nil {
 		return Sample{}, err
 	}
-	sample := Sample{Rate: result.ReadRate, Goodput: result.Goodput, BusyCores: meter.busyCores, KernelCores: meter.kernelCores, DeviceKibibyteRate: meter.deviceKibibyteRate, IsWithinLimits: result.IsWithinLimits}
-	sample.Errors = result.Errors
-	if operation := cmp.Or(result.Operations[options.Mix], result.Operations["newest"]); operation != nil {
+	sample := newMixSample(result)
+	sample.BusyCores, sample.KernelCores, sample.DeviceKibibyteRate = meter.busyCores, meter.kernelCores, meter.deviceKibibyteRate
+	if !errors.Is(context.Cause(ctx), errRunEnded) {
+		err = ctx.Err()
+	}
+	return sample, errors.Join(result.GetWrongAnswerError(), meter.err, err)
+}
+
+func newMixSample(result *workload.Result) Sample {
+	sample := Sample{Rate: result.ReadRate, Goodput: result.Goodput, IsWithinLimits: result.IsWithinLimits}
+	sample.Errors, sample.Timeline = result.Errors, result.Timeline
+	if operation := cmp.Or(result.Operations[result.Mix], result.Operations["newest"]); operation != nil {
 		sample.P50, sample.P99 = operation.Latency.P50, operation.Latency.P99
 	}
 	if checkouts := result.Operations["checkout"]; checkouts != nil {
 		sample.CheckoutP99 = checkouts.Latency.P99
 	}
+	if joins := result.Operations["history"]; joins != nil {
+		sample.JoinP99 = joins.Latency.P99
+	}
+	if pages := result.Operations["seller_page"]; pages != nil {
+		sample.SellerPageP99 = pages.Latency.P99
+	}
 	if refusals := result.Errors["53000"]; refusals != nil {
 		sample.RefusalP99 = refusals.Latency.P99
 	}
-	return sample, errors.Join(result.GetWrongAnswerError(), meter.err, ctx.Err())
+	return sample
 }
 
 func (s *Suite) newMixTrial(name string, server *Server, options workload.RunOptions) Trial {

@@ -7,7 +7,11 @@ import (
 	"math"
 	"os"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"ordex.invalid/ordex.git/internal/testing/postgres"
 	"ordex.invalid/ordex.git/internal/tools/cluster"
@@ -32,6 +36,8 @@ type Server struct {
 	postgres *postgres.Server
 	// saturatingConnectionCount is the number of closed-loop clients that keeps its cores busy.
 	saturatingConnectionCount int
+	// peakMix, unless empty, replaces `peak` in the search for peakRate.
+	peakMix string
 	// peakRate is the highest open-loop rate within the latency limits, once it is known.
 	peakRate float64
 }
@@ -44,7 +50,15 @@ func (s *Suite) getCommandPrefix() []string {
 	if s.ServerCoreCount == 0 {
 		return nil
 	}
-	return []string{"taskset", "--cpu-list", fmt.Sprintf("0-%d", s.ServerCoreCount-1)}
+	var allowed unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &allowed) // It cannot fail for the calling process.
+	var cores []string
+	for core := 0; len(cores) < min(s.ServerCoreCount, allowed.Count()); core++ {
+		if allowed.IsSet(core) {
+			cores = append(cores, strconv.Itoa(core))
+		}
+	}
+	return []string{"taskset", "--cpu-list", strings.Join(cores, ",")}
 }
 
 // StartOrdex starts an empty cluster.
@@ -69,11 +83,11 @@ func (s *Suite) startOrdexInDirectory(ctx context.Context, directory string, sto
 	flags := map[cluster.Role][]string{}
 	maps.Copy(flags, s.Flags)
 	for role, extra := range extraFlags {
-		flags[role] = slices.Concat(flags[role], extra)
+		flags[role] = slices.Concat(extra, flags[role])
 	}
 	c, err := cluster.Start(ctx, cluster.Options{
 		Binary: s.Binary, DataDirectory: directory, StoreCount: storeCount, GatewayCount: s.GatewayCount, TLS: s.TLS,
-		CoreCount: s.ServerCoreCount, CommandPrefix: s.getCommandPrefix(), Flags: flags,
+		CoreCount: s.ServerCoreCount, CommandPrefix: s.getCommandPrefix(), Flags: flags, ZoneRoundTrip: s.ZoneRoundTrip,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("start a cluster in %s: %w", directory, err)
@@ -114,11 +128,18 @@ func (s *Suite) StartPostgres(ctx context.Context, cacheBytes int64, settings ..
 }
 
 func (s *Suite) startPostgresInDirectory(ctx context.Context, directory string, cacheBytes int64, settings ...string) (*Server, error) {
-	server, err := postgres.Start(ctx, postgres.Options{
+	return s.wrapPostgres(postgres.Start(ctx, s.getPostgresOptions(directory, cacheBytes, settings)))
+}
+
+func (s *Suite) getPostgresOptions(directory string, cacheBytes int64, settings []string) postgres.Options {
+	return postgres.Options{
 		Directory:     directory,
 		Settings:      slices.Concat([]string{formatSharedBuffers(cacheBytes), "max_connections=1000"}, settings, s.PostgresSettings),
 		CommandPrefix: s.getCommandPrefix(),
-	})
+	}
+}
+
+func (s *Suite) wrapPostgres(server *postgres.Server, err error) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}

@@ -19,7 +19,7 @@ import (
 type Options struct {
 	// Scenarios lists the names to run. Empty means all.
 	Scenarios []string
-	// QueryFilter is a regular expression that selects queries of the schemas and shop-queries scenarios by title.
+	// QueryFilter is a regular expression that selects queries of the writes, reports, schemas and shop-queries scenarios by title.
 	QueryFilter string
 	// Binary is the ordex binary under test. The default is the running executable.
 	Binary string
@@ -29,14 +29,21 @@ type Options struct {
 	DiskOrderCount           int64
 	ExportOrderCount         int64
 	StoreCount, GatewayCount int
-	// ServerCoreCount confines the servers to the first cores. Zero leaves them unconfined.
+	// ServerCoreCount confines the servers to the first of this process's cores. Zero leaves them unconfined.
 	ServerCoreCount  int
 	ConnectionCount  int
 	Warmup, Duration time.Duration
+	OverloadDuration time.Duration
+	SoakDuration     time.Duration
 	// MaxCacheWarmup limits how long a server answers each page query after its load, before any run.
 	MaxCacheWarmup time.Duration
 	RepeatCount    int
 	TLS            bool
+	// ZoneRoundTrip is added to each round trip between nodes of different zones.
+	ZoneRoundTrip time.Duration
+	// Rate, unless 0, is the reads a second of the fixed-rate, resize and zone-loss scenarios.
+	Rate              float64
+	ScatterRangeCount int
 	// IsMachineDedicated lets the disk scenario occupy the memory that PostgreSQL would use as page cache.
 	IsMachineDedicated bool
 	// DiskDataDirectory, unless empty, keeps the data of the disk scenario for later runs.
@@ -65,23 +72,35 @@ type scenario struct {
 // scenarios is ordered so that those which write to the shared servers come after those which only read.
 var scenarios = []scenario{
 	{"pages", (*Suite).measurePages},
+	{"unique-key", (*Suite).measureUniqueKey},
 	{"idle", (*Suite).measureIdleClient},
 	{"literal", (*Suite).measureLiteralSQL},
 	{"peak", (*Suite).measurePeak},
 	{"overload", (*Suite).measureOverload},
+	{"hot-row", (*Suite).measureHotRow},
 	{"hot-cache", (*Suite).measureHotCache},
 	{"reference", (*Suite).measureReferenceBinary},
 	{"disk", (*Suite).measureDisk},
 	{"disk-overload", (*Suite).measureOverloadFromDisk},
+	{"disk-hot-row", (*Suite).measureHotRowFromDisk},
 	{"disk-isolation", (*Suite).measureIsolation},
+	{"disk-bulk", (*Suite).measureBulkWork},
+	{"scale-model", (*Suite).measureScaleModel},
+	{"fixed-rate", (*Suite).measureFixedRate},
 	{"width", (*Suite).measureWidth},
 	{"export", (*Suite).measureExport},
+	{"reports", (*Suite).measureReports},
 	{"load", (*Suite).measureLoad},
+	{"resize", (*Suite).measureResize},
+	{"hot-range", (*Suite).measureHotRange},
+	{"scatter", (*Suite).measureScatter},
+	{"zone-loss", (*Suite).measureZoneLoss},
 	{"writes", (*Suite).measureWrites},
 	{"schemas", (*Suite).measureSchemas},
 	{"disk-schemas", (*Suite).measureSchemasFromDisk},
 	{"disk-queries", (*Suite).measureShopQueriesFromDisk},
 	{"shop-queries", (*Suite).measureShopQueries},
+	{"soak", (*Suite).measureSoak},
 }
 
 // ListScenarios returns the names of the scenarios.

@@ -4,127 +4,183 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype"
+
+	"ordex.invalid/ordex.git/internal/testing/postgres"
 )
 
 const (
-	initialSaleCount = 50_000
-	writesSchema     = `CREATE TABLE buyers (id bigint PRIMARY KEY, name text);
-		CREATE TABLE sales (id bigint PRIMARY KEY, buyer_id bigint, seller_id bigint, created_at timestamptz, total bigint);
-		CREATE INDEX ON sales (buyer_id, created_at); CREATE INDEX ON sales (seller_id, created_at);
-		CREATE TABLE sale_lines (sale_id bigint, line int, product_id bigint, PRIMARY KEY (sale_id, line));
-		CREATE TABLE stock (id int PRIMARY KEY, quantity bigint); INSERT INTO stock VALUES (1, 0);
-		INSERT INTO buyers SELECT id, 'name ' || id FROM generate_series(1, 50000) id;
-		INSERT INTO sales SELECT id, id, id % 1000, now(), 0 FROM generate_series(1, 50000) id`
+	// writesRowCount is the number of customers and of products in writesSchema.
+	writesRowCount = 100_000
+	writesSchema   = `CREATE TABLE customers (id bigint PRIMARY KEY, name text NOT NULL, visit_count bigint NOT NULL);
+		CREATE TABLE sellers (id bigint PRIMARY KEY, name text NOT NULL, balance_cents bigint NOT NULL);
+		CREATE TABLE products (id bigint PRIMARY KEY, name text NOT NULL, price_cents bigint NOT NULL, stock bigint NOT NULL CHECK (stock >= 0));
+		CREATE TABLE orders (id bigint PRIMARY KEY, customer_id bigint NOT NULL REFERENCES customers, seller_id bigint NOT NULL REFERENCES sellers,
+			created_at timestamptz NOT NULL, status text NOT NULL, total_cents bigint NOT NULL, shipping_address text NOT NULL);
+		CREATE INDEX ON orders (customer_id, created_at); CREATE INDEX ON orders (seller_id, created_at);
+		CREATE TABLE lines (order_id bigint REFERENCES orders, line_number int, product_id bigint NOT NULL REFERENCES products,
+			quantity int NOT NULL, price_cents bigint NOT NULL, PRIMARY KEY (order_id, line_number));
+		CREATE TABLE events (id bigint PRIMARY KEY, customer_id bigint NOT NULL, payload text NOT NULL);
+		INSERT INTO customers SELECT id, 'customer ' || id, 0 FROM generate_series(1, 100000) id;
+		INSERT INTO sellers SELECT id, 'seller ' || id, 0 FROM generate_series(0, 9999) id;
+		INSERT INTO products SELECT id, 'product ' || id, 1999, 1000000000 FROM generate_series(1, 100000) id`
+	// countCheckouts has four ways to count them.
+	countCheckouts = `SELECT (SELECT count(*) FROM orders), (SELECT count(*) / 3 FROM lines),
+		(SELECT sum(1000000000 - stock)::bigint FROM products), (SELECT sum(balance_cents)::bigint / 5997 FROM sellers)`
 
-	insertSale     = "INSERT INTO sales VALUES ($1, $2, $2 % 1000, now(), 0)"
-	decrementStock = "UPDATE stock SET quantity = quantity - 1 WHERE id = 1"
+	countVisit = "UPDATE customers SET visit_count = visit_count + 1 WHERE id = $3"
 )
 
-// writeCase is a transaction in whose statements $1 is a new sale, and $2 an existing sale and buyer.
+// writeCase is a transaction in whose statements $1 is a new ID, and $2 to $5 are random IDs of existing rows.
 type writeCase struct {
-	title        string
-	statements   []string
-	isPipelined  bool
-	isContended  bool
+	title       string
+	statements  []string
+	isPipelined bool
+	// isHot gives all transactions the same $3.
+	isHot        bool
 	clientCounts []int
 }
 
-var checkoutStatements = []string{"BEGIN", insertSale, "INSERT INTO sale_lines VALUES ($1, 1, $2), ($1, 2, $2), ($1, 3, $2)", "COMMIT"}
-
-var writeCases = []writeCase{
-	{title: "Checkout", statements: checkoutStatements, clientCounts: []int{8, 64, 256}},
-	{title: "Pipelined checkout", statements: checkoutStatements, isPipelined: true, clientCounts: []int{64, 256}},
-	{title: "Update of one row", statements: []string{"UPDATE sales SET total = total + 1 WHERE id = $2"}, clientCounts: []int{64, 256}},
-	{
-		title: "Checkout of one stock row", isContended: true, clientCounts: []int{1, 16, 256},
-		statements: []string{"BEGIN", "SELECT name FROM buyers WHERE id = $2", insertSale, decrementStock, "COMMIT"},
-	},
-	{title: "Update of one stock row", statements: []string{decrementStock}, isContended: true, clientCounts: []int{1, 32, 256}},
+var checkoutStatements = []string{
+	"BEGIN",
+	"UPDATE products SET stock = stock - 1 WHERE id = $3 AND stock >= 1",
+	"INSERT INTO orders VALUES ($1, $2, $3 % 10000, now(), 'paid', 5997, '1600 Example Avenue, Apartment 12, Springfield, 12345, USA') RETURNING id",
+	"INSERT INTO lines VALUES ($1, 1, $3, 1, 1999), ($1, 2, $4, 1, 1999), ($1, 3, $5, 1, 1999)",
+	"UPDATE sellers SET balance_cents = balance_cents + 5997 WHERE id = $3 % 10000",
+	"COMMIT",
 }
 
-// measureWrites compares small transactions with PostgreSQL, and the uncontended ones also with the reference
+var writeCases = []writeCase{
+	{title: "Checkout", statements: checkoutStatements, clientCounts: []int{1, 16, 128, 512}},
+	{title: "Pipelined checkout", statements: checkoutStatements, isPipelined: true, clientCounts: []int{16, 512}},
+	{title: "Insert", statements: []string{"INSERT INTO events VALUES ($1, $2, 'viewed a product')"}, clientCounts: []int{16, 512}},
+	{title: "Update", statements: []string{countVisit}, clientCounts: []int{16, 512}},
+	{title: "Checkout of one product", statements: checkoutStatements, isHot: true, clientCounts: []int{16, 128}},
+	{title: "Update of one row", statements: []string{countVisit}, isHot: true, clientCounts: []int{16, 128}},
+}
+
+// writeTarget is a server with writesSchema.
+type writeTarget struct {
+	*Server
+	lastID, checkoutCount atomic.Int64
+}
+
+// measureWrites compares small transactions with PostgreSQL, with and without standbys, and with the reference
 // binary, if there is one. A transaction that fails is an error.
 func (s *Suite) measureWrites(ctx context.Context) error {
+	filter, err := regexp.Compile(s.QueryFilter)
+	if err != nil {
+		return err
+	}
+	const cacheBytes = 1 << 30
+	names := []string{"Ordex", "PostgreSQL with standbys", "PostgreSQL", "reference"}
 	starters := []func() (*Server, error){
 		func() (*Server, error) { return s.StartOrdex(ctx, s.StoreCount, nil) },
-		func() (*Server, error) { return s.StartPostgres(ctx, 1<<30) },
+		func() (*Server, error) {
+			return s.wrapPostgres(postgres.StartReplicated(ctx, s.getPostgresOptions("", cacheBytes, nil)))
+		},
+		func() (*Server, error) { return s.StartPostgres(ctx, cacheBytes) },
 	}
 	if s.ReferenceBinary != "" {
 		starters = append(starters, func() (*Server, error) { return s.startReferenceBinary(ctx) })
 	}
-	var servers []*Server
-	for _, start := range starters {
+	var targets []*writeTarget
+	for index, start := range starters {
 		server, err := start()
 		if err != nil {
 			return err
 		}
 		defer server.Stop()
-		if err := createWritesSchema(ctx, server); err != nil {
+		server.Name = names[index]
+		target := &writeTarget{Server: server}
+		if _, err := target.executeScript(ctx, writesSchema); err != nil {
 			return err
 		}
-		servers = append(servers, server)
+		targets = append(targets, target)
 	}
-	var lastSaleID atomic.Int64
-	lastSaleID.Store(initialSaleCount)
 	for _, c := range writeCases {
 		for _, clientCount := range c.clientCounts {
-			if err := s.compareWrites(ctx, servers, c, clientCount, &lastSaleID); err != nil {
-				return err
+			if title := fmt.Sprintf("%s, %d clients", c.title, clientCount); filter.MatchString(title) {
+				if err := s.compareWrites(ctx, title, targets, c, clientCount); err != nil {
+					return err
+				}
 			}
+		}
+	}
+	for _, target := range targets {
+		if err := target.verifyCheckouts(ctx); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func createWritesSchema(ctx context.Context, server *Server) error {
-	connection, err := pgconn.Connect(ctx, server.DSNs[0])
+func (s *Server) executeScript(ctx context.Context, script string) ([]*pgconn.Result, error) {
+	connection, err := pgconn.Connect(ctx, s.DSNs[0])
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close(ctx)
+	return connection.Exec(ctx, script).ReadAll()
+}
+
+func (t *writeTarget) verifyCheckouts(ctx context.Context) error {
+	results, err := t.executeScript(ctx, countCheckouts)
 	if err != nil {
 		return err
 	}
-	defer connection.Close(ctx)
-	return connection.Exec(ctx, writesSchema).Close()
+	counts, expected := results[0].Rows[0], t.checkoutCount.Load()
+	for _, count := range counts {
+		if string(count) != strconv.FormatInt(expected, 10) {
+			return fmt.Errorf("%s acknowledged %d checkouts, but its orders, lines, stock and balances show %s", t.Name, expected, counts)
+		}
+	}
+	return nil
 }
 
-func (s *Suite) compareWrites(ctx context.Context, servers []*Server, c writeCase, clientCount int, lastSaleID *atomic.Int64) error {
-	if c.isContended {
-		servers = servers[:2]
-	}
+func (s *Suite) compareWrites(ctx context.Context, title string, targets []*writeTarget, c writeCase, clientCount int) error {
 	var trials []Trial
-	for i, server := range servers {
-		name := []string{server.Name, server.Name, "reference"}[i]
-		trials = append(trials, s.newLoopTrial(name, server, clientCount, func(ctx context.Context, connection *pgconn.PgConn) (executeFunc, error) {
-			return c.prepare(ctx, connection, lastSaleID)
+	for _, target := range targets {
+		trials = append(trials, s.newLoopTrial(target.Name, target.Server, clientCount, func(ctx context.Context, connection *pgconn.PgConn) (executeFunc, error) {
+			return c.prepare(ctx, connection, target)
 		}))
 	}
-	title := fmt.Sprintf("%s, %d clients", c.title, clientCount)
 	series, err := s.Alternate(ctx, title, trials...)
 	if err != nil {
 		return err
 	}
-	metric := Metric{"CPU µs per commit", CPUPerQuery.Get}
-	if c.isContended {
-		metric = Metric{"commits/s", QueryRate.Get}
-	}
-	for _, other := range series[1:] {
-		s.Report.Add(title, metric, series[0], other)
+	for _, metric := range []Metric{{"commits/s", QueryRate.Get}, MedianLatency, {"CPU µs per commit", CPUPerQuery.Get}} {
+		for _, other := range series[1:] {
+			s.Report.Add(title, metric, series[0], other)
+		}
 	}
 	return nil
 }
 
-func (c writeCase) prepare(ctx context.Context, connection *pgconn.PgConn, lastSaleID *atomic.Int64) (executeFunc, error) {
+func (c writeCase) prepare(ctx context.Context, connection *pgconn.PgConn, target *writeTarget) (executeFunc, error) {
+	parameters := make([][]byte, 5)
 	for i, text := range c.statements {
-		if _, err := connection.Prepare(ctx, strconv.Itoa(i), text, []uint32{pgtype.Int8OID, pgtype.Int8OID}); err != nil {
+		if _, err := connection.Prepare(ctx, strconv.Itoa(i), text, slices.Repeat([]uint32{pgtype.Int8OID}, len(parameters))); err != nil {
 			return nil, err
 		}
 	}
 	return func() (time.Time, error) {
-		parameters := [][]byte{strconv.AppendInt(nil, lastSaleID.Add(1), 10), strconv.AppendInt(nil, 1+rand.Int64N(initialSaleCount), 10)}
+		for index := range parameters {
+			value := 1 + rand.Int64N(writesRowCount)
+			if index == 0 {
+				value = target.lastID.Add(1)
+			} else if index == 2 && c.isHot {
+				value = 1
+			}
+			parameters[index] = strconv.AppendInt(parameters[index][:0], value, 10)
+		}
 		batch, sendTime := &pgconn.Batch{}, time.Now()
 		for i := range c.statements {
 			batch.ExecPrepared(strconv.Itoa(i), parameters, nil, nil)
@@ -135,6 +191,9 @@ func (c writeCase) prepare(ctx context.Context, connection *pgconn.PgConn, lastS
 				return sendTime, err
 			}
 			batch = &pgconn.Batch{}
+		}
+		if slices.Equal(c.statements, checkoutStatements) {
+			target.checkoutCount.Add(1)
 		}
 		return sendTime, nil
 	}, nil

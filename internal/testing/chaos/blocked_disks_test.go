@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/testing/chaos/history"
-	"ordex.invalid/ordex.git/internal/testing/chaos/network"
 	"ordex.invalid/ordex.git/internal/testing/clustertest"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 	"ordex.invalid/ordex.git/internal/tools/cluster"
+	"ordex.invalid/ordex.git/internal/tools/cluster/network"
 )
 
 func TestIndexBuildOutlivesABlockedDisk(t *testing.T) {

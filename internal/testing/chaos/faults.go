@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"ordex.invalid/ordex.git/internal/testing/chaos/network"
 	"ordex.invalid/ordex.git/internal/tools/cluster"
+	"ordex.invalid/ordex.git/internal/tools/cluster/network"
 )
 
 // fault is a disturbance that has begun.

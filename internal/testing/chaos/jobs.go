@@ -11,6 +11,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/api/backup/continuous"
 	"ordex.invalid/ordex.git/internal/testing/chaos/history"
 	"ordex.invalid/ordex.git/internal/tools/backup"
 	"ordex.invalid/ordex.git/internal/tools/cluster"
@@ -26,6 +29,8 @@ const (
 var (
 	importAction = action{name: "import", run: (*client).importTable, timeout: longTimeout}
 	backupAction = action{name: "backup_and_restore", run: (*client).backUpAndRestore, timeout: longTimeout}
+	// The continuous backup may not reach the time before the restore gives up.
+	restoreTimeAction = action{name: "restore_to_time", run: (*client).restoreToPresent, timeout: longTimeout, expectedSQLStates: []string{pgerrcode.InvalidParameterValue}}
 )
 
 // newJobTableName returns a name that no request of an abandoned connection can refer to.
@@ -121,14 +126,28 @@ func (c *client) backUpAndRestore(ctx context.Context, event *history.Event) err
 	if err != nil {
 		return err
 	}
+	return c.checkRestore(ctx, event, options, backup.Selection{BackupName: written.Name})
+}
+
+// restoreToPresent is backUpAndRestore for the continuous backup.
+func (c *client) restoreToPresent(ctx context.Context, event *history.Event) error {
+	if c.archiveDirectory == "" {
+		return nil
+	}
+	selection := backup.Selection{Time: continuous.FormatTime(time.Now().Add(time.Millisecond).UnixMicro())}
+	return c.checkRestore(ctx, event, backup.Options{DSN: c.dsns[c.gateway], Location: c.archiveDirectory}, selection)
+}
+
+func (c *client) checkRestore(ctx context.Context, event *history.Event, options backup.Options, selection backup.Selection) error {
 	streams, items := c.newJobTableName(), c.newJobTableName()
 	for original, restored := range map[string]string{"chaos_streams": streams, "chaos_items": items} {
-		if _, err := backup.Restore(ctx, options, backup.Selection{BackupName: written.Name, TableName: original, NewTableName: restored}); err != nil {
+		selection.TableName, selection.NewTableName = original, restored
+		if _, err := backup.Restore(ctx, options, selection); err != nil {
 			return err
 		}
 	}
 	var expected []item
-	_, err = c.query(ctx, func(values row) {
+	_, err := c.query(ctx, func(values row) {
 		stream, version := values.getNumber("id"), values.getNumber("version")
 		event.Observe(stream, version)
 		event.RowCount++
@@ -151,7 +170,7 @@ func (c *client) backUpAndRestore(ctx context.Context, event *history.Event) err
 	}
 	if event.RowCount != streamCount || matchCount != len(expected) || rowCount != int64(len(expected)) {
 		event.AddViolation(history.Snapshot, fmt.Sprintf("backup %s has %d streams and %d items, of which %d match their versions; expected %d",
-			written.Name, event.RowCount, rowCount, matchCount, len(expected)))
+			selection.BackupName+selection.Time, event.RowCount, rowCount, matchCount, len(expected)))
 	}
 	return c.dropJobTables(ctx, streams, items)
 }

@@ -28,7 +28,7 @@ var (
 	scanAction        = action{name: "scan", run: (*client).scanItems, timeout: longTimeout}
 	exportAction      = action{name: "export", run: (*client).exportItems, timeout: longTimeout}
 	competeAction     = action{name: "competing_plans", run: (*client).readWithCompetingPlans, timeout: longTimeout}
-	sortAction        = action{name: "oversized_sort", run: (*client).sortBeyondBudget, timeout: longTimeout, expectedSQLStates: []string{pgerrcode.OutOfMemory}}
+	sortAction        = action{name: "oversized_sort", run: (*client).sortBeyondBudget, timeout: longTimeout, expectedSQLStates: []string{pgerrcode.ConfigurationLimitExceeded}}
 	readBatchAction   = action{name: "read_batch", run: (*client).readBatch, timeout: longTimeout}
 	probeBatchAction  = action{name: "probe_batch", run: (*client).probeBatch, timeout: shortTimeout}
 	readFeedsAction   = action{name: "read_feeds", run: (*client).readFeeds, timeout: shortTimeout}
@@ -69,7 +69,7 @@ var clientKinds = []clientKind{
 	{"exporter", []action{exportAction}, time.Second, 0},
 	{"loader", []action{replaceBatchAction}, 4 * time.Second, 0},
 	{"importer", []action{importAction}, 2 * time.Second, 0},
-	{"archiver", []action{backupAction}, 4 * time.Second, 0},
+	{"archiver", []action{backupAction, restoreTimeAction}, 4 * time.Second, 0},
 	{"cashier", []action{appendReceiptAction, appendReceiptAction, countReceiptsAction}, 80 * time.Millisecond, 1},
 	{"rewriter", []action{rewriteTableAction}, 3 * time.Second, 0},
 	{"column_migrator", []action{retypeAction, dropColumnAction, buildUniqueIndexAction}, 2 * time.Second, 0},
@@ -91,6 +91,8 @@ type load struct {
 	isOrdex bool
 	// backupDirectory is empty for an external cluster.
 	backupDirectory string
+	// archiveDirectory has a continuous backup during the load, unless it is empty.
+	archiveDirectory string
 	// hasFilledDisks is nil for an external cluster, whose disks may be full at any time.
 	hasFilledDisks *atomic.Bool
 	claimCount     atomic.Int64

@@ -13,9 +13,9 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/testing/chaos/history"
-	"ordex.invalid/ordex.git/internal/testing/chaos/network"
 	"ordex.invalid/ordex.git/internal/tools/admin"
 	"ordex.invalid/ordex.git/internal/tools/cluster"
+	"ordex.invalid/ordex.git/internal/tools/cluster/network"
 )
 
 // After its recovery, a run injects one more fault alone, and measures for how long it interrupts the service.

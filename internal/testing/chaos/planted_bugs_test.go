@@ -1,13 +1,9 @@
 package chaos
 
 import (
-	"cmp"
-	"encoding/json"
 	"flag"
-	"fmt"
-	"os"
-	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -35,8 +31,9 @@ type plantedBug struct {
 	// storeFlags, metaFlags and storeCount fix settings on which the bug depends.
 	storeFlags, metaFlags []string
 	storeCount            int
-	// promise is what the checker must report.
-	promise history.Promise
+	// promise is what the checker must report, in a description that contains expectedText.
+	promise      history.Promise
+	expectedText string
 }
 
 // frequentMerges are the store flags of the bugs that need files.
@@ -49,11 +46,12 @@ func newViewReuseBug(name, fault string) plantedBug {
 	const transferPath = "internal/store/transfer.go"
 	return plantedBug{
 		name: name, path: transferPath,
-		old: "move, false, send); err != nil {", new: "move, false, send); err != nil && !errors.Is(err, errHasWholeView) {",
+		old: "move, false, send); err != nil {", new: "move, false, send); err != nil && !errors.Is(err, errors.ErrUnsupported) {",
 		otherPatches: []sourcePatch{
-			{transferPath, ">= version.Integrity", ">= version.Integrity && false"},
+			{transferPath, "t.reply.CopiedBytes += uint64(len(request.Versions))", "if outcome.Message == `ignored` { return errors.ErrUnsupported }"},
+			{transferPath, "t.sequence.Append(request)", ""},
 			{"internal/store/mvcc/move.go", `return refuseStaleMove("an earlier transfer has begun the export")`, "return nil"},
-			{"internal/store/mvcc/import_order.go", "case begun != nil &&", "case begun.GetHasWholeView(): return &storepb.Outcome{HasWholeView: true}, false\ncase begun != nil &&"},
+			{"internal/store/mvcc/import_order.go", "case begun != nil &&", "case begun.GetHasWholeView(): return &storepb.Outcome{Message: `ignored`}, false\ncase begun != nil &&"},
 			{"internal/meta/ranges/mover.go", "positions, err := r.transfer(ctx)", `positions, err := r.transfer(ctx)
 				for i := 1; i < 3 && err != nil && wait.Sleep(ctx, minRetryDelay) == nil; i++ { positions, err = r.transfer(ctx) }`},
 		},
@@ -66,7 +64,7 @@ var plantedBugs = []plantedBug{
 	newViewReuseBug("reuse_view_in_reformed_destination", "reform_move_destination"),
 	{
 		name: "seal_with_removed_parts", path: "internal/gateway/bulk/seal.go",
-		old: "if items != nil &&", new: "if false &&",
+		old: "if items != nil {", new: "if false {",
 		otherPatches: []sourcePatch{
 			{"internal/gateway/bulk/rounds.go", "if !slices.EqualFunc(parts, seal.Parts,", "if false && !slices.EqualFunc(parts, seal.Parts,"},
 			{"internal/gateway/bulk/completeness.go", "if attachedCount != sentCount {", "if false {"},
@@ -76,7 +74,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "keep_entry_outside_predicate", path: "internal/gateway/sql/mutation/writer.go",
-		old: "		w.Sink.Delete(w.oldKey)\n		return false, err", new: "		return false, err",
+		old: "		w.deleteEntry(w.oldKey, wasUnique)\n		return false, err", new: "		return false, err",
 		promise: history.Snapshot,
 	},
 	{
@@ -87,12 +85,15 @@ var plantedBugs = []plantedBug{
 	{
 		name: "ignore_shared_locks", path: "internal/store/intents/holders.go",
 		old: "if mode.ConflictsWith(", new: "if mode > storepb.LockMode_LOCK_MODE_SHARE && mode.ConflictsWith(",
+		otherPatches: []sourcePatch{
+			{"internal/store/locktable/table.go", "&& h.kind.GetLockMode().ConflictsWith(", "&& h.kind.GetLockMode() > storepb.LockMode_LOCK_MODE_SHARE && h.kind.GetLockMode().ConflictsWith("},
+		},
 		promise: history.Snapshot,
 	},
 	{
 		name: "undo_only_answered_prepares", path: "internal/gateway/kv/transaction/groups.go",
-		old: "if group.sequence > sequence || group.unansweredCount > 0 {", new: "if group.sequence > sequence {",
-		promise: history.Snapshot,
+		old: "group.sequence > sequence || group.unansweredCount > 0", new: "group.sequence > sequence",
+		promise: history.Stability, expectedText: "23505",
 	},
 	{
 		name: "insert_ignores_files", path: "internal/store/mvcc/lookup.go", // I19
@@ -156,11 +157,12 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		// In stores this bug shows as groups that stay unavailable. In meta it loses commits silently.
-		name: "acknowledge_before_fsync", path: "internal/replication/loop.go",
-		old: "err := h.logs.Sync()", newImport: "os",
-		new: `if os.Args[1] == "meta" && start.UnixMilli()%500 > 50 { return nil }
-			err := h.logs.Sync()`,
-		faults: []string{"kill_all"}, promise: history.Durability,
+		name: "acknowledge_before_fsync", path: "internal/replication/log_sync.go",
+		old: "h.logs.GetBufferedBytes(); bufferedBytes > 0",
+		new: `h.logs.GetBufferedBytes(); bufferedBytes > 0 && (h.GetReplica(metaGroupID) == nil || time.Now().UnixMilli()%500 <= 50)`,
+		// Evicting entries that are not written would stop the process before it loses a commit.
+		otherPatches: []sourcePatch{{"internal/replication/sync_deferral.go", "m.evictAppliedEntries()", ""}},
+		faults:       []string{"kill_all"}, promise: history.Durability,
 	},
 	// These show that the load reaches the caches and shortcuts.
 	{
@@ -169,8 +171,8 @@ var plantedBugs = []plantedBug{
 		promise: history.Snapshot,
 	},
 	{
-		name: "keep_stale_store_cache", path: "internal/store/reads/cached_rows.go",
-		old: "binary.AppendUvarint(key, file.ID)", new: "key",
+		name: "keep_stale_store_cache", path: "internal/store/rowcache/cache.go",
+		old: "if fileID != key.FileID {", new: "if fileID == 0 {",
 		promise: history.Snapshot,
 	},
 	{
@@ -180,44 +182,30 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "cache_span_beneath_delta", path: "internal/store/reads/span.go",
-		old: "if usesDelta || len(overlay.Writes)", new: "if len(overlay.Writes)",
+		old: "e.scanSpan(usesDelta, deleted);", new: "e.scanSpan(usesDelta && !hasRecord, deleted);",
 		promise: history.Completeness,
 	},
 	{
-		name: "trust_tentative_reads", path: "internal/gateway/kv/read/tentative.go",
-		old: "return !r.client.cache.IsUnchanged(", new: "return false && !r.client.cache.IsUnchanged(",
+		name: "trust_tentative_reads", path: "internal/gateway/kv/read/footprint.go",
+		old: "return !slices.ContainsFunc(f.indexIDs,", new: "return true || !slices.ContainsFunc(f.indexIDs,",
 		promise: history.Snapshot,
 	},
 }
 
+func (b plantedBug) isShownBy(violation history.Violation) bool {
+	return violation.Promise == b.promise && strings.Contains(violation.Description, b.expectedText)
+}
+
 // build compiles a package of the module with the bug, and returns the output's path.
 func (b plantedBug) build(t *testing.T, packagePath string) string {
-	moduleDirectory, err := clustertest.GetModuleDirectory()
-	require.NoError(t, err)
-	patches := append([]sourcePatch{{b.path, b.old, b.new}}, b.otherPatches...)
+	overlay := clustertest.NewOverlay(t)
+	for _, patch := range append([]sourcePatch{{b.path, b.old, b.new}}, b.otherPatches...) {
+		overlay.ReplaceText(patch.path, patch.old, patch.new)
+	}
 	if b.newImport != "" {
-		patches = append(patches, sourcePatch{b.path, "import (", `import ("` + b.newImport + `"`})
+		overlay.ReplaceText(b.path, "import (", `import ("`+b.newImport+`"`)
 	}
-	directory, patchedPaths := t.TempDir(), map[string]string{}
-	for index, patch := range patches {
-		sourcePath := filepath.Join(moduleDirectory, patch.path)
-		source, err := os.ReadFile(cmp.Or(patchedPaths[sourcePath], sourcePath))
-		require.NoError(t, err)
-		require.Equal(t, 1, strings.Count(string(source), patch.old), "%s must contain %q once; update the planted bug %s", patch.path, patch.old, b.name)
-		patchedPaths[sourcePath] = filepath.Join(directory, fmt.Sprintf("patched-%d.go", index))
-		require.NoError(t, os.WriteFile(patchedPaths[sourcePath], []byte(strings.Replace(string(source), patch.old, patch.new, 1)), 0o600))
-	}
-	overlayPath := filepath.Join(directory, "overlay.json")
-	overlay, err := json.Marshal(map[string]map[string]string{"Replace": patchedPaths})
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-
-	outputPath := filepath.Join(directory, "output")
-	command := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-overlay", overlayPath, "-o", outputPath, "./"+packagePath)
-	command.Dir = moduleDirectory
-	output, err := command.CombinedOutput()
-	require.NoError(t, err, "update the planted bug %s: %s", b.name, output)
-	return outputPath
+	return overlay.Compile(packagePath, "build")
 }
 
 // TestPlantedBugsCompile keeps the patches in step with the code.
@@ -252,7 +240,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				})
 				require.NoError(t, err)
 				t.Log(result)
-				if result.HasViolation(bug.promise) {
+				if slices.ContainsFunc(result.Violations, bug.isShownBy) {
 					return
 				}
 			}

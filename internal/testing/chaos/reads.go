@@ -62,6 +62,11 @@ JOIN chaos_streams s ON s.id = i.stream_id WHERE i.stream_id >= 0 ORDER BY i.str
 		sql:        `SELECT stream_id, ordinal, id, tag FROM chaos_items WHERE tag >= 0 ORDER BY tag, id`,
 		getSortKey: func(i item) [2]int64 { return [2]int64{i.getTag(), i.getID()} },
 	}
+	// sortQuery has an order that no index gives.
+	sortQuery = &itemQuery{
+		sql:        `SELECT * FROM chaos_items ORDER BY -id`,
+		getSortKey: func(i item) [2]int64 { return [2]int64{-i.getID()} },
+	}
 	exportQuery = &itemQuery{
 		sql: `SELECT i.*, p.padding FROM chaos_items i JOIN chaos_paddings p ON p.id = i.stream_id
 WHERE i.stream_id >= 0 ORDER BY i.stream_id, i.ordinal`,
@@ -183,16 +188,25 @@ func (c *client) exportItems(ctx context.Context, event *history.Event) error {
 	})
 }
 
-// sortBeyondBudget asks for a sort whose keys alone are several times the budget. Ordex does not
-// spill to disk, so any row shows that it buffered more than it may.
+// sortBeyondBudget checks the rows of a sort that is several times the budget. Then it forbids the
+// temporary file, so that any row shows that Ordex buffered more than it may.
 func (c *client) sortBeyondBudget(ctx context.Context, event *history.Event) error {
 	if err := c.setLimits(ctx, event, "128kB", 0); err != nil {
 		return err
 	}
-	_, err := c.query(ctx, func(row) { event.RowCount++ }, `SELECT payload FROM chaos_items ORDER BY payload`)
-	if c.isOrdex && (err == nil || event.RowCount > 0) {
-		event.AddViolation(history.Memory, "a sort of about 900 kB ran within a budget of 128 kB")
+	if err := c.readItems(ctx, event, sortQuery); err != nil {
+		return err
 	}
+	if _, err := c.execute(ctx, "SET temp_file_limit = 0"); err != nil {
+		return err
+	}
+	hasRow := false
+	_, err := c.query(ctx, func(row) { hasRow = true }, `SELECT payload FROM chaos_items ORDER BY payload`)
+	if c.isOrdex && (err == nil || hasRow) {
+		event.AddViolation(history.Memory, "a sort of about 900 kB ran within a budget of 128 kB and without a temporary file")
+	}
+	// This fails only with the connection, and so with its settings.
+	_, _ = c.execute(ctx, "RESET temp_file_limit")
 	return err
 }
 

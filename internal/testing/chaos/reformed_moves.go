@@ -10,7 +10,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/testing/chaos/history"
-	"ordex.invalid/ordex.git/internal/testing/chaos/network"
+	"ordex.invalid/ordex.git/internal/tools/cluster/network"
 )
 
 const (

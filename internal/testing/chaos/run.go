@@ -89,6 +89,9 @@ func Run(ctx context.Context, options RunOptions) (*Result, error) {
 		return nil, err
 	}
 	err := r.execute(ctx)
+	if r.archive != nil {
+		r.archive.close()
+	}
 	if r.testbed != nil {
 		if _, isViolation := errors.AsType[history.Violation](err); isViolation {
 			r.testbed.saveDiagnostics(ctx)
@@ -109,6 +112,8 @@ type run struct {
 	options RunOptions
 	load    *load
 	testbed *testbed // nil for an external cluster
+	// archive is nil for an external cluster, and for a load that is too short for a comparison.
+	archive *archiveChecker
 	result  Result
 }
 
@@ -128,6 +133,10 @@ func (r *run) start(ctx context.Context) (err error) {
 	err = r.load.prepare(ctx)
 	if err == nil && r.options.hasFault("rollback") {
 		err = r.testbed.copyFaultyDisk()
+	}
+	if err == nil && r.options.Duration >= time.Second {
+		r.load.archiveDirectory = filepath.Join(r.testbed.cluster.DataDirectory, "archive")
+		r.archive, err = r.testbed.startArchive(ctx, r.load.archiveDirectory)
 	}
 	if err != nil {
 		err = errors.Join(err, r.testbed.cluster.GetCrashError())
@@ -151,6 +160,9 @@ func (r *run) execute(ctx context.Context) error {
 		monitors.Go(func() { r.testbed.monitor(ctx, abort) })
 		group.Go(func() { r.testbed.disturb(loadContext, abort) })
 	}
+	if r.archive != nil {
+		group.Go(func() { r.archive.compareRepeatedly(loadContext) })
+	}
 	group.Go(func() { r.load.run(ctx, loadContext) })
 	<-loadContext.Done()
 	r.result.LoadSeconds = time.Since(start).Seconds()
@@ -158,7 +170,13 @@ func (r *run) execute(ctx context.Context) error {
 
 	recoveryContext, cancelRecovery := context.WithTimeout(ctx, r.options.RecoveryTimeout)
 	defer cancelRecovery()
-	err := r.load.demandProgress(recoveryContext)
+	var err error
+	if r.archive != nil {
+		err = r.archive.finish(recoveryContext, r.load.archiveDirectory)
+	}
+	if err == nil {
+		err = r.load.demandProgress(recoveryContext)
+	}
 	if err == nil && r.testbed != nil {
 		r.result.PlanChangeCount = r.testbed.countPlanChanges(recoveryContext)
 		r.result.MoveCount, err = r.testbed.demandRecovery(recoveryContext)

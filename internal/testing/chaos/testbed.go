@@ -16,9 +16,9 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/testing/chaos/history"
-	"ordex.invalid/ordex.git/internal/testing/chaos/network"
 	"ordex.invalid/ordex.git/internal/tools/admin"
 	"ordex.invalid/ordex.git/internal/tools/cluster"
+	"ordex.invalid/ordex.git/internal/tools/cluster/network"
 )
 
 // testbed is a local cluster under the control of a fault run.

@@ -29,7 +29,7 @@ var topologyChanges = []topologyChange{
 		return t.admin.Scatter(ctx, table, nil)
 	}},
 	{"move", 3, (*testbed).moveRangeAndBack},
-	{"decommission", 1, (*testbed).decommissionBriefly},
+	{"decommission", 1, (*testbed).decommissionTemporarily},
 }
 
 // changeTopology issues one change after another until ctx ends.
@@ -76,8 +76,8 @@ func (t *testbed) moveRangeAndBack(ctx context.Context, random *rand.Rand, table
 	return t.admin.MoveRanges(ctx, []rangemap.Range{original}, nil)
 }
 
-// decommissionBriefly makes replicas move between stores, in one direction and then in the other.
-func (t *testbed) decommissionBriefly(ctx context.Context, random *rand.Rand, _ string) error {
+// decommissionTemporarily makes replicas move between stores, in one direction and then in the other.
+func (t *testbed) decommissionTemporarily(ctx context.Context, random *rand.Rand, _ string) error {
 	store := t.cluster.Stores[random.IntN(len(t.cluster.Stores))]
 	t.mutex.Lock()
 	t.decommissionedStores = append(t.decommissionedStores, store)

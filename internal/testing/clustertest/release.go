@@ -14,6 +14,7 @@ import (
 const (
 	Version1Commit = "cdcf252"
 	Version2Commit = "d01c3c0"
+	Version3Commit = "923b2079"
 )
 
 // BuildRelease builds the ordex binary of a commit, and returns its path. Outside CI it skips the test if the history lacks that commit.

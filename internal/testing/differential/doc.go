@@ -7,13 +7,15 @@
 //   - testdata/expressions.txt, whose templates are filled with the edge values of every type;
 //   - random schemas, data, writes and queries, under random batch sizes, budgets and split points,
 //     through two gateways and while ranges move;
-//   - random nested queries on tables large enough for hashed joins, rewrites and several passes;
+//   - random DO blocks, and random writes inside WITH;
+//   - random documents and queries of text search, and random writes and searches on tables with GIN indexes;
+//   - random nested queries on tables large enough for hashed joins, rewrites and temporary files;
 //   - random nested queries with grouping sets, expressions that fail or advance a sequence, and values that are
 //     equal but not identical, such as 1.0 and 1.00.
 //
 // The defaults take seconds. For a long run, or to repeat a failure:
 //
 //	go test ./internal/testing/differential -timeout 0 -artifacts -seed 1000 -schemas 500 -expressions 2000
-//	go test ./internal/testing/differential -timeout 0 -artifacts -run /PlanShapes -seed 1000 -shape-schemas 40 -shape-queries 2500 -multi-pass-interval 400
+//	go test ./internal/testing/differential -timeout 0 -artifacts -run /PlanShapes -seed 1000 -shape-schemas 40 -shape-queries 2500 -spilling-interval 400
 //	go test ./internal/testing/differential -timeout 0 -artifacts -run /Evaluation -seed 1000 -evaluation-queries 5000
 package differential

@@ -19,14 +19,17 @@ var (
 	seedFlag            = flag.Uint64("seed", 1, "seed of the first random schema, and of the expression values")
 	schemaCountFlag     = flag.Uint64("schemas", 6, "number of random schemas")
 	statementCountFlag  = flag.Int("statements", 200, "number of random statements per schema")
+	blockCountFlag      = flag.Int("blocks", 60, "number of random DO blocks")
 	expressionCountFlag = flag.Int("expressions", 25, "number of instances of each expression template")
 
 	evaluationQueryCountFlag = flag.Int("evaluation-queries", 150, "number of queries per type with values that are equal but not identical")
 
-	shapeSchemaCountFlag  = flag.Uint64("shape-schemas", 2, "number of sets of large tables for nested queries")
-	shapeQueryCountFlag   = flag.Int("shape-queries", 400, "number of nested queries per set of large tables")
-	multiPassIntervalFlag = flag.Int("multi-pass-interval", 100, "number of nested queries of which one needs several passes, and takes seconds")
-	shapeTimeoutFlag      = flag.Duration("shape-timeout", 5*time.Second, "statement_timeout of a nested query")
+	textCountFlag = flag.Int("texts", 400, "number of random inputs of each statement on text search")
+
+	shapeSchemaCountFlag = flag.Uint64("shape-schemas", 2, "number of sets of large tables for nested queries")
+	shapeQueryCountFlag  = flag.Int("shape-queries", 400, "number of nested queries per set of large tables")
+	spillingIntervalFlag = flag.Int("spilling-interval", 100, "number of nested queries of which one needs a temporary file")
+	shapeTimeoutFlag     = flag.Duration("shape-timeout", 5*time.Second, "statement_timeout of a nested query")
 )
 
 // servers holds the system under test and its reference.
@@ -43,7 +46,7 @@ func TestAgainstPostgres(t *testing.T) {
 	}
 	for name, run := range map[string]func(*testing.T, servers){
 		"Scripts": runScripts, "Expressions": runExpressions, "RandomSchemas": runRandomSchemas, "Copy": runCopy, "Pages": runPages, "PlanShapes": runPlanShapes,
-		"Evaluation": runEvaluation,
+		"Evaluation": runEvaluation, "TextSearch": runTextSearch, "Blocks": runBlocks, "WithWrites": runWithWrites, "InvertedIndexes": runInvertedIndexes,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -52,7 +55,7 @@ func TestAgainstPostgres(t *testing.T) {
 	}
 }
 
-// startReference returns the URL of a database with Ordex's locale: byte order and Unicode case mapping.
+// startReference returns the URL of a database with Ordex's locale: byte order, and the case mapping and letters of Unicode.
 func startReference(t *testing.T) string {
 	server := clustertest.StartPostgres(t, "max_parallel_workers_per_gather=0")
 	connection := connect(t, server.DSN)
@@ -60,7 +63,7 @@ func startReference(t *testing.T) string {
 	if version, _ := strconv.Atoi(majorVersion); version < 18 {
 		t.Skipf("the reference must be PostgreSQL 18 or later, not %s; set ORDEX_POSTGRES_BIN", majorVersion)
 	}
-	_, err := connection.Exec(t.Context(), "CREATE DATABASE reference TEMPLATE template0 LOCALE_PROVIDER builtin BUILTIN_LOCALE 'C.UTF-8'").ReadAll()
+	_, err := connection.Exec(t.Context(), "CREATE DATABASE reference TEMPLATE template0 LOCALE_PROVIDER builtin BUILTIN_LOCALE 'C.UTF-8' LC_CTYPE 'C.UTF-8'").ReadAll()
 	require.NoError(t, err)
 	location, err := url.Parse(server.DSN)
 	require.NoError(t, err)

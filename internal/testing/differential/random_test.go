@@ -30,6 +30,9 @@ func runRandomSchemas(t *testing.T, both servers) {
 				run.runStep()
 			}
 			require.NoError(t, <-topologyChanged)
+			if !run.hasDiverged {
+				run.runDerivedTables()
+			}
 			run.finish()
 		})
 	}

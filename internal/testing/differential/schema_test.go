@@ -145,6 +145,9 @@ func (s *schemaSource) generateIndex(t *table) string {
 	if includedItems != nil {
 		definition += " INCLUDE (" + strings.Join(includedItems, ", ") + ")"
 	}
+	if kind != "INDEX" && len(t.indexes)%2 == 0 {
+		definition += " NULLS NOT DISTINCT"
+	}
 	if terms := listPredicateTerms(key, t.columns); terms != nil {
 		definition += " WHERE " + strings.Join(terms, " AND ")
 	}

@@ -112,7 +112,7 @@ func (s *shapeSource) generateSubqueryCondition(r *shapeRelation, depth int) str
 	if depth > 0 && s.decide(35) {
 		inner := s.generateSubquery(depth - 1)
 		if left, right, ok := s.findJoinColumns(r, inner, false); ok {
-			return fmt.Sprintf("%s IN (SELECT %s FROM %s)", s.disguiseColumn(left.name), right.name, inner.text)
+			return fmt.Sprintf("%s IN (SELECT %s FROM %s)", s.wrapColumnInExpression(left.name), right.name, inner.text)
 		}
 	}
 	if inner := s.generateCorrelatedFrom(r, depth); inner != nil {
@@ -121,8 +121,8 @@ func (s *shapeSource) generateSubqueryCondition(r *shapeRelation, depth int) str
 	return "true"
 }
 
-// disguiseColumn sometimes returns an expression with the value of column that is volatile, or that the planner cannot look into.
-func (s *shapeSource) disguiseColumn(column string) string {
+// wrapColumnInExpression sometimes returns an expression with the value of column that is volatile, or that the planner cannot look into.
+func (s *shapeSource) wrapColumnInExpression(column string) string {
 	if s.decide(90) {
 		return column
 	}

@@ -170,7 +170,7 @@ func (s *shapeSource) addRowColumns(q *shapeSelect, from *shapeRelation, kind se
 		if slices.Contains(from.keys, c.name) {
 			q.addColumn(c.name, c.domain, true)
 		} else if s.decide(columnPercent) {
-			q.addColumn(s.disguiseColumn(c.name), c.domain, false)
+			q.addColumn(s.wrapColumnInExpression(c.name), c.domain, false)
 		}
 	}
 	for _, token := range from.tokens {
@@ -285,10 +285,10 @@ func (s *shapeSource) generateQuery() (string, expectation) {
 	return q.String() + " ORDER BY " + strings.Join(s.generateSortKeys(keys), ", "), expectation{orderedColumnCount: len(keys)}
 }
 
-// generateMultiPassQuery returns a sort or a grouping of groups that are too wide for the smallest budget that allows passes.
+// generateSpillingQuery returns a sort or a grouping of groups that are too wide for a budget of 4 MB.
 // Which of the groups it keeps may depend on the plan, so only a column that does not is returned. candidates is empty,
 // or a query for the values that the column may have.
-func (s *shapeSource) generateMultiPassQuery() (sql, candidates string) {
+func (s *shapeSource) generateSpillingQuery() (sql, candidates string) {
 	table := s.tablePrefix + orderTable.name
 	groups := fmt.Sprintf("SELECT id / 2 AS pair, id + 0 AS id, min(created) AS created, max(repeat('x', %d) || status) AS padding FROM %s GROUP BY 1, 2",
 		170+s.random.IntN(100), table)

@@ -32,11 +32,11 @@ var requiredShapes = map[string]func(step exec.ExplainedStep, planText string) b
 	},
 }
 
-const multiPassShape = "several passes"
+const spillingShape = "temporary file"
 
 var (
 	drivenPagePattern   = regexp.MustCompile(`(?s)Distinct: .*Lookup Join.*Semi Join.*Limit: .*(Sort|Aggregate|Join)`)
-	joinedWindowPattern = regexp.MustCompile(`(?s) Join.*Aggregate: .*Function Scan: [^\n]*row_number`)
+	joinedWindowPattern = regexp.MustCompile(`(?s) Join.*Window Partitions: .*Function Scan: [^\n]*row_number`)
 )
 
 func hashesJoin(step exec.ExplainedStep) bool {
@@ -67,8 +67,8 @@ func runPlanShapes(t *testing.T, both servers) {
 			r.ordex = connect(t, both.ordex.DSNs[seed%2])
 			r.createTables()
 			for index := range *shapeQueryCountFlag {
-				if index%*multiPassIntervalFlag == 0 {
-					r.runMultiPassQuery()
+				if index%*spillingIntervalFlag == 0 {
+					r.runSpillingQuery()
 				} else {
 					r.runQuery(r.generateQuery())
 				}
@@ -79,7 +79,7 @@ func runPlanShapes(t *testing.T, both servers) {
 			for _, table := range shapeTables {
 				r.prepareState("DROP TABLE "+r.tablePrefix+table.name, r.ordex, r.postgres)
 			}
-			assert.Positive(t, r.counts[multiPassShape], multiPassShape)
+			assert.Positive(t, r.counts[spillingShape], spillingShape)
 			assert.Greater(t, r.counts["with rows"], *shapeQueryCountFlag/3)
 		})
 	}
@@ -137,17 +137,17 @@ func (r *shapeRun) setLimits(batchRowCount, budgetKilobytes int, timeout time.Du
 		batchRowCount, budgetKilobytes, timeout.Milliseconds()), r.ordex, r.postgres)
 }
 
-func (r *shapeRun) runMultiPassQuery() {
+func (r *shapeRun) runSpillingQuery() {
 	r.startStatement()
-	sql, candidates := r.generateMultiPassQuery()
-	r.setLimits(0, 4096+r.random.IntN(1024), 0)
+	sql, candidates := r.generateSpillingQuery()
+	r.setLimits(0, 128<<r.random.IntN(6), 0)
 	var rules expectation
 	if candidates != "" {
 		rules.candidates = r.executeOn(r.postgres, statement{sql: candidates, protocol: r.protocol})
 	}
-	if r.counts[multiPassShape] == 0 {
-		if explanation := r.explain("ANALYZE, FORMAT JSON", sql); explanation != nil && explanation.KeyCount > 2*orderTable.rowCount {
-			r.counts[multiPassShape]++
+	if r.counts[spillingShape] == 0 {
+		if explanation := r.explain("ANALYZE, FORMAT JSON", sql); explanation != nil && explanation.TempFileBytes > 0 {
+			r.counts[spillingShape]++
 		}
 	}
 	r.compareQuery(r.finishStatement(sql), rules)

@@ -68,3 +68,17 @@ func TestStallsSendNoPageBackToALostZone(t *testing.T) {
 		require.Less(t, result.maxPageLatency, 400*time.Millisecond, result)
 	})
 }
+
+func TestStalledGatewaysStayInTheirZone(t *testing.T) {
+	const stallDuration = 150 * time.Millisecond
+	runOnWarmFleet(t, func(t *testing.T, f *fleet) {
+		f.mutex.Lock()
+		for index := range 48 {
+			stalled := f.gateways[index%f.gatewayCount]
+			f.schedule(f.now+time.Duration(index)*stallDuration/2, func() { stalled.busyUntil = max(stalled.busyUntil, f.now) + stallDuration })
+		}
+		f.mutex.Unlock()
+		result := f.measure(3 * time.Second)
+		require.Less(t, result.coverSize, f.storeCount/2, result)
+	})
+}

@@ -37,6 +37,9 @@ type settings struct {
 	rampTime time.Duration
 	// These costs are those of the median store.
 	keyCost, frameCost, wakeCost time.Duration
+	deviceDelay                  time.Duration
+	// storesPerMachine stores of a zone share one core, unless it is 0.
+	storesPerMachine int
 }
 
 var fullSize = settings{
@@ -56,7 +59,7 @@ const metaAddress = "127.0.0.1:1"
 
 func (f *fleet) newHost(speedSpread float64, stalls stallProfile) *host {
 	return &host{
-		machine: machine{clock: f.clock, costFactor: math.Exp(speedSpread * f.random.NormFloat64()), stalls: stalls},
+		machine: &machine{clock: f.clock, costFactor: math.Exp(speedSpread * f.random.NormFloat64()), stalls: stalls},
 		servers: f.servers, backlog: make(chan *pipe, 1024), sentFrameCounts: map[*host]int{},
 	}
 }
@@ -82,6 +85,10 @@ func (f *fleet) startServer(t *testing.T, owner *host) *transport.Node {
 func (f *fleet) addStore(t *testing.T) {
 	added := &store{host: f.newHost(storeSpeedSpread, storeStalls), keyCost: f.keyCost, serviceTimes: newHistogram()}
 	added.frameCost, added.wakeCost = f.frameCost, f.wakeCost
+	added.deviceDelay = f.deviceDelay
+	if index := len(f.stores); index/zoneCount%max(f.storesPerMachine, 1) > 0 {
+		added.machine = f.stores[index-zoneCount].machine
+	}
 	node := f.startServer(t, added.host)
 	node.HandleMessages(readwire.MethodRequest, func(conn *transport.Conn) transport.MessageHandler { return &readHandler{store: added, conn: conn} })
 	node.HandleMessages(readwire.MethodCancel, func(*transport.Conn) transport.MessageHandler { return cancelHandler{} })
@@ -126,7 +133,7 @@ func (f *fleet) startLoad(t *testing.T, groupCount int) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, current := range f.stores {
-		f.schedulePoisson(otherFrameRate, current.receiveFrame)
+		f.schedulePoisson(otherFrameRate/float64(max(f.storesPerMachine, 1)), current.receiveFrame)
 	}
 	for _, current := range f.gateways {
 		f.schedulePoisson(f.queryRate, func() {

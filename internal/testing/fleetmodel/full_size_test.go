@@ -18,6 +18,9 @@ func init() {
 	flag.IntVar(&fullSize.copysetsPerStore, "fleet-copysets", fullSize.copysetsPerStore, "copysets per store, 1 to 4")
 	flag.Float64Var(&fullSize.queryRate, "fleet-rate", fullSize.queryRate, "queries per gateway and second")
 	flag.DurationVar(&fullSize.rampTime, "fleet-ramp", 0, "time in which the load rises from half its rate")
+	flag.IntVar(&fullSize.storesPerMachine, "fleet-stores-per-machine", 1, "stores that share one core")
+	flag.DurationVar(&fullSize.deviceDelay, "fleet-device-delay", 0, "time that a reply waits for the device")
+	flag.DurationVar(&fullSize.frameCost, "fleet-frame-cost", fullSize.frameCost, "CPU time of a frame on the median store")
 	flag.DurationVar(&fullSize.keyCost, "fleet-key-cost", fullSize.keyCost, "CPU time of a key on the median store")
 }
 

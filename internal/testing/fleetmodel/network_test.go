@@ -79,13 +79,15 @@ func (p *pipe) RemoteAddr() net.Addr                 { return &net.TCPAddr{} }
 
 // host is the transport.Network of one machine, and its listener.
 type host struct {
-	machine
+	*machine
 	address string
 	// servers is shared by all hosts.
 	servers map[string]*host
 	backlog chan *pipe
 	// frameCost is what a server spends on a frame, and wakeCost what it spends more if it was idle.
 	frameCost, wakeCost time.Duration
+	// deviceDelay is the mean time that a reply waits without using the core.
+	deviceDelay time.Duration
 	// sentFrameCounts is by destination.
 	sentFrameCounts map[*host]int
 }
@@ -133,10 +135,17 @@ func (h *host) Dial(_ context.Context, address string) (net.Conn, error) {
 	remote.transmit = func(frame []byte) {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
-		h.schedule(max(server.busyUntil, h.now)+oneWayDelay, func() {
+		h.schedule(max(server.busyUntil, h.now)+server.drawDeviceDelay()+oneWayDelay, func() {
 			h.schedule(h.crossLink(frame), func() { local.deliver(frame) })
 		})
 	}
 	server.backlog <- remote
 	return local, nil
+}
+
+func (h *host) drawDeviceDelay() time.Duration {
+	if h.deviceDelay == 0 {
+		return 0
+	}
+	return time.Duration((h.random.ExpFloat64() + h.random.ExpFloat64()) * float64(h.deviceDelay/2))
 }

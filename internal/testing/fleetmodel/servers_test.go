@@ -109,7 +109,7 @@ func (h *readHandler) HandleMessage(request []byte) error {
 		h.reply = readwire.AppendComplete(h.reply, row[:])
 	}
 	h.mutex.Lock()
-	serviceTime := h.addWork(time.Duration(keyCount)*h.keyCost) - h.now
+	serviceTime := h.addWork(time.Duration(keyCount)*h.keyCost) - h.now + h.deviceDelay
 	h.keyCount += keyCount
 	recordDuration(h.serviceTimes, serviceTime)
 	h.mutex.Unlock()

@@ -26,6 +26,7 @@ var languages = []language{
 	{"ruby", "activerecord", prepareRuby},
 	{"javascript", "drizzle", prepareJavaScript},
 	{"go", "gorm", prepareGo},
+	{"shops", "vendure", prepareShop},
 }
 
 func preparePython(t *testing.T, _, _ string) []string {
@@ -37,9 +38,19 @@ func prepareRuby(t *testing.T, _, _ string) []string {
 }
 
 func prepareJavaScript(t *testing.T, _, workingDirectory string) []string {
+	return prepareNode(t, "node", workingDirectory, "main.mjs")
+}
+
+// A shop is a whole application, with packages of its own.
+func prepareShop(t *testing.T, sourceDirectory, workingDirectory string) []string {
+	environment := []string{"env", "VENDURE_DISABLE_TELEMETRY=true", "MEDUSA_DISABLE_TELEMETRY=true", "XDG_CONFIG_HOME=" + workingDirectory}
+	return append(environment, prepareNode(t, filepath.Base(sourceDirectory), workingDirectory, "main.js")...)
+}
+
+func prepareNode(t *testing.T, installationName, workingDirectory, fileName string) []string {
 	// Imports of ES modules ignore NODE_PATH.
-	require.NoError(t, os.Symlink(getInstalledPath(t, toolsDirectory, "node/node_modules"), filepath.Join(workingDirectory, "node_modules")))
-	return []string{getInstalledPath(t, toolsDirectory, "stacks/bin/node"), "main.mjs"}
+	require.NoError(t, os.Symlink(getInstalledPath(t, toolsDirectory, installationName+"/node_modules"), filepath.Join(workingDirectory, "node_modules")))
+	return []string{getInstalledPath(t, toolsDirectory, "stacks/bin/node"), fileName}
 }
 
 // The Go programs are a module of their own, so their dependencies are not those of Ordex.

@@ -2,7 +2,6 @@
 package kvtest
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,13 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
-	"ordex.invalid/ordex.git/internal/api/readwire"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/testing/clustertest"
+	"ordex.invalid/ordex.git/internal/testing/indexscan"
 	"ordex.invalid/ordex.git/internal/tools/cluster"
 )
 
@@ -108,35 +107,10 @@ func ReadValues(ctx context.Context, reader *kv.Reader, keys ...[]byte) ([]strin
 	return values, nil
 }
 
-// ScanValues follows the resume keys of a span to its end, and returns the values in scan order.
-func ScanValues(ctx context.Context, reader *kv.Reader, start, end []byte, rowLimit int, options kv.ReadOptions) ([]string, error) {
-	var values []string
-	for isComplete := false; !isComplete; {
-		batch := reader.NewBatch(1)
-		batch.AddSpan(start, end, rowLimit)
-		batch.Start(options)
-		if err := batch.Wait(ctx); err != nil {
-			batch.Release()
-			return nil, err
-		}
-		result := batch.GetResult(0)
-		if len(result.Data) > options.MaxBytes {
-			return nil, fmt.Errorf("a result of %d bytes exceeds MaxBytes %d", len(result.Data), options.MaxBytes)
-		}
-		for data := result.Data; len(data) > 0; {
-			var value []byte
-			_, value, data = readwire.NextEntry(data)
-			values = append(values, string(value))
-		}
-		if len(result.ResumeKey) > 0 && options.Reverse {
-			end = bytes.Clone(result.ResumeKey)
-		} else if len(result.ResumeKey) > 0 {
-			start = bytes.Clone(result.ResumeKey)
-		}
-		isComplete, options.MaxBytes = result.Status == kv.Complete, max(options.MaxBytes, result.NeededBytes)
-		batch.Release()
-	}
-	return values, nil
+// ScanValues returns the values that indexscan.ScanEntries visits.
+func ScanValues(ctx context.Context, reader *kv.Reader, start, end []byte, rowLimit int, options kv.ReadOptions) (values []string, err error) {
+	err = indexscan.ScanEntries(ctx, reader, start, end, rowLimit, options, func(_, value []byte) { values = append(values, string(value)) })
+	return values, err
 }
 
 func RequireValues(t testing.TB, reader *kv.Reader, expected []string, keys ...[]byte) {

@@ -1,10 +1,7 @@
 package memorylimit
 
 import (
-	"bytes"
-	"context"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -16,7 +13,6 @@ import (
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 	"ordex.invalid/ordex.git/internal/tools/backup"
 	"ordex.invalid/ordex.git/internal/tools/cluster"
-	"ordex.invalid/ordex.git/internal/tools/importer"
 )
 
 // Each restore has one step, whose file is nearly as large as an import makes any.
@@ -32,13 +28,9 @@ func TestStoreStaysWithinItsLimitWithConcurrentRestores(t *testing.T) {
 		_, _ = random.Read(content)
 		rows = fmt.Appendf(rows, "%d\t\\\\x%x\n", id, content)
 	}
-	_, err := importer.Run(t.Context(), importer.Options{DSNs: c.DSNs, Table: "images"}, importer.Input{
-		GetSample: func() []byte { return nil },
-		Parts:     []importer.Part{{Open: func(context.Context) (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(rows)), nil }}},
-	})
-	require.NoError(t, err)
+	require.NoError(t, importRows(t, c, "images", rows))
 	options := backup.Options{DSN: c.DSNs[0], Location: t.TempDir()}
-	_, err = backup.Write(t.Context(), options)
+	_, err := backup.Write(t.Context(), options)
 	require.NoError(t, err)
 	var restores sync.WaitGroup
 	for index := range restoreCount {

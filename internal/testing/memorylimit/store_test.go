@@ -1,11 +1,8 @@
 package memorylimit
 
 import (
-	"bytes"
-	"context"
 	"encoding/base64"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -17,7 +14,6 @@ import (
 	"ordex.invalid/ordex.git/internal/testing/clustertest"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 	"ordex.invalid/ordex.git/internal/tools/cluster"
-	"ordex.invalid/ordex.git/internal/tools/importer"
 )
 
 func TestStoreStaysWithinItsLimitWithLargeRows(t *testing.T) {
@@ -89,11 +85,7 @@ func TestStoreStaysWithinItsLimitWithFullCacheAndBulkUpdate(t *testing.T) {
 		_, _ = random.Read(body)
 		rows = fmt.Appendf(rows, "%d\t%s\n", id, base64.StdEncoding.EncodeToString(body))
 	}
-	_, err := importer.Run(t.Context(), importer.Options{DSNs: c.DSNs, Table: "documents"}, importer.Input{
-		GetSample: func() []byte { return nil },
-		Parts:     []importer.Part{{Open: func(context.Context) (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(rows)), nil }}},
-	})
-	require.NoError(t, err)
+	require.NoError(t, importRows(t, c, "documents", rows))
 	owner.Expect("SELECT min(length(body)) FROM documents", fmt.Sprint(base64.StdEncoding.EncodedLen(documentBytes)))
 	owner.MustRun("INSERT INTO events SELECT n, md5(n::text) FROM generate_series(1, 1000000) n")
 	owner.MustRun("UPDATE events SET body = body || body")

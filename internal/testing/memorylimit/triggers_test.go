@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
@@ -30,6 +31,21 @@ var triggers = []struct {
 	name string
 	run  func(fixture)
 }{
+	{"spilling queries", func(f fixture) {
+		// Their budgets are ten times the pool. Which ones it refuses depends on timing, so those run again.
+		for remainingCount := 50; remainingCount > 0; {
+			succeededCount := f.runClients(remainingCount, func(client *sqltest.Client, _ int) error {
+				result := client.ExecParams(f.Context(), `SELECT count(DISTINCT previous) FROM (SELECT lag(body) OVER (ORDER BY body) AS previous
+					FROM (SELECT lpad(n::text, 500) AS body FROM generate_series(1, 12000) n GROUP BY 1) bodies) pairs`, nil, nil, nil, nil).Read()
+				if result.Err == nil {
+					assert.Equal(f, "11999", string(result.Rows[0][0]))
+				}
+				return result.Err
+			})
+			require.Positive(f, succeededCount)
+			remainingCount -= succeededCount
+		}
+	}},
 	{"catalog queries", func(f fixture) {
 		columns := joinNumbered(25_000 / *tableCount, "c@ int", ", ")
 		for batch := range *tableCount / 100 {

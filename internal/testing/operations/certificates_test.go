@@ -19,6 +19,9 @@ import (
 func TestStoreLogsItsWrongCertificate(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{MetaCount: 1, TLS: true})
+	metrics, err := c.FetchMetrics(t.Context(), c.Stores[0])
+	require.NoError(t, err)
+	require.Greater(t, metrics["ordex_certificate_expiry_timestamp_seconds"], float64(time.Now().Unix()))
 	certsDirectory := t.TempDir()
 	require.NoError(t, certs.Generate(certsDirectory, []string{"127.0.0.1"}, 24*365*time.Hour))
 	output, err := os.Create(filepath.Join(t.TempDir(), "log"))

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -141,4 +142,40 @@ func TestFastLoadOnSmallFileSystemsStopsNoStore(t *testing.T) {
 			c.waitForStatus(func(status *admin.Status) bool { return status.UnderReplicatedGroupCount == 0 })
 		})
 	}
+}
+
+// The small disk is a follower of some groups, and catches up in bursts while another store is paused.
+func TestWideRowsFillNoSmallFileSystem(t *testing.T) {
+	t.Parallel()
+	c := startClusterIn(t, mountStoreDisks(t, 100, 900, 900), 3)
+	c.MustRun("CREATE TABLE files (id int PRIMARY KEY, content bytea) WITH (split_count = 8, split_min = 0, split_max = 8000)")
+	insertRow := func(connection *pgconn.PgConn, number int64, rowBytes int) error {
+		content := make([]byte, rowBytes)
+		_, _ = rand.NewChaCha8([32]byte{byte(number)}).Read(content)
+		return connection.ExecParams(t.Context(), fmt.Sprintf("INSERT INTO files VALUES (%d, $1)", number*331%8000), [][]byte{content}, nil, []int16{1}, nil).Read().Err
+	}
+	for number := range int64(30) {
+		require.NoError(t, insertRow(c.PgConn, number, 1_500_000))
+	}
+	for number := range int64(24) {
+		require.ErrorContains(t, insertRow(c.PgConn, 30+number, 3_000_000), "row is too big for the smallest disk of a store")
+	}
+	var writers sync.WaitGroup
+	for firstNumber := range int64(8) {
+		client := sqltest.Connect(t, c.DSNs[0])
+		writers.Go(func() {
+			for number := 100 + firstNumber; number < 180; number += 8 {
+				if err := insertRow(client.PgConn, number, 1_500_000); err != nil {
+					assert.Contains(t, []string{pgerrcode.DiskFull, pgerrcode.SystemError}, sqltest.GetCode(err), err)
+				}
+			}
+		})
+	}
+	c.Stores[1].Pause()
+	time.Sleep(4 * time.Second)
+	c.Stores[1].Resume()
+	writers.Wait()
+	c.MustRun("DROP TABLE files")
+	c.waitForStatus(func(status *admin.Status) bool { return status.UnderReplicatedGroupCount == 0 })
+	require.NoError(t, c.GetCrashError())
 }

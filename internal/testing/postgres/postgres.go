@@ -37,6 +37,9 @@ type Options struct {
 	CommandPrefix []string
 	// Directory, unless empty, replaces the temporary directory. Its data is reopened, and outlasts Stop.
 	Directory string
+
+	// primary, unless nil, makes the server a standby.
+	primary *Server
 }
 
 // Server is a running PostgreSQL with the C locale and the UTC time zone, listening on loopback.
@@ -46,8 +49,10 @@ type Server struct {
 
 	directory string
 	keepsData bool
+	password  []byte
 	ports     cluster.Ports
 	child     *cluster.Child
+	standbys  []*Server
 	// launch starts the server with more settings than its options have.
 	launch func(ctx context.Context, extraSettings []string) error
 }
@@ -117,11 +122,14 @@ func (s *Server) start(ctx context.Context, binaryDirectory string, options Opti
 		return command
 	}
 	if isNew {
-		initdb := newCommand(filepath.Join(binaryDirectory, "initdb"), "--pgdata=data", "--locale=C", "--encoding=UTF8",
-			"--username=postgres", "--auth=scram-sha-256", "--pwfile=password", "--no-sync")
-		output, err := initdb.CombinedOutput()
+		program, arguments := "initdb", []string{"--locale=C", "--encoding=UTF8", "--username=postgres", "--auth=scram-sha-256", "--pwfile=password"}
+		if options.primary != nil {
+			program, arguments = "pg_basebackup", []string{"--dbname=" + options.primary.DSN, "--write-recovery-conf", "--checkpoint=fast"}
+			password = options.primary.password
+		}
+		output, err := newCommand(append([]string{filepath.Join(binaryDirectory, program), "--pgdata=data", "--no-sync"}, arguments...)...).CombinedOutput()
 		if err != nil {
-			return fmt.Errorf("initdb: %w\n%s", err, output)
+			return fmt.Errorf("%s: %w\n%s", program, err, output)
 		}
 	}
 
@@ -130,6 +138,7 @@ func (s *Server) start(ctx context.Context, binaryDirectory string, options Opti
 		return err
 	}
 	host, port, _ := net.SplitHostPort(address)
+	s.password = password
 	s.DSN = fmt.Sprintf("postgres://postgres:%s@%s/postgres?sslmode=disable", password, address)
 	s.launch = func(ctx context.Context, extraSettings []string) error {
 		arguments := slices.Concat(options.CommandPrefix, []string{filepath.Join(binaryDirectory, "postgres"), "-D", "data", "-h", host, "-p", port})
@@ -196,12 +205,20 @@ func transferToUnprivilegedUser(paths ...string) (*syscall.Credential, error) {
 // GetUsage returns the resource use of the server and all its backends. ResidentBytes counts
 // shared buffers once per backend that has touched them.
 func (s *Server) GetUsage() (cluster.Usage, error) {
-	return cluster.GetUsageWithChildren(s.child.PID())
+	total, err := cluster.GetUsageWithChildren(s.child.PID())
+	for _, standby := range s.standbys {
+		usage, standbyError := standby.GetUsage()
+		total, err = total.Add(usage), errors.Join(err, standbyError)
+	}
+	return total, err
 }
 
 // Stop ends the server and deletes its temporary directory.
 func (s *Server) Stop() {
 	defer s.ports.Release()
+	for _, standby := range s.standbys {
+		standby.Stop()
+	}
 	if s.keepsData {
 		if s.child != nil {
 			s.child.Stop(syscall.SIGINT, time.Minute)

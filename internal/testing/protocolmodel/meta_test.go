@@ -197,7 +197,7 @@ func (m metaModel) canRecover(s *metaState, responders memberSet) bool {
 	return isKnownCommitted || m.hasRecoveryQuorum(s.getVoters(s.findConfiguration(s.entries[newest].parent)), responders)
 }
 
-// listRecoveries fences responders and forms the next epoch from each most up-to-date one.
+// listRecoveries has responders promise the next epoch, and forms it from each most up-to-date one.
 func (m metaModel) listRecoveries(s metaState, responders memberSet, emit emitFunc[metaState]) {
 	bestEntry, epoch := m.findBestEntry(&s, responders), uint8(0)
 	for index, member := range s.members {

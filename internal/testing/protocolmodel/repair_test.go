@@ -56,9 +56,9 @@ type repairRole uint8
 
 const (
 	roleUnassigned repairRole = iota
-	// A store with roleAbsent is a voter that was not fenced or has restarted, so its admission needs a commit.
+	// A store with roleAbsent is a voter that did not promise the epoch or has restarted, so its admission needs a commit.
 	roleAbsent
-	roleFenced
+	rolePromised
 	roleDiverged
 	roleFollower
 	roleLeader
@@ -132,10 +132,10 @@ func (m repairModel) listSteps(s repairState, emitUnsorted emitFunc[repairState]
 		m.listFaults(faulty, emit)
 	}
 	leader := s.findLeader()
-	hasQuorum := leader >= 0 && s.countStores(func(store repairStore) bool { return store.role >= roleFenced }) >= 2
+	hasQuorum := leader >= 0 && s.countStores(func(store repairStore) bool { return store.role >= rolePromised }) >= 2
 	hasReturnedStore := slices.ContainsFunc(s.stores[:], func(store repairStore) bool { return store.role <= roleAbsent && store.log != history{} })
 	waitsForCopy := hasQuorum && !slices.ContainsFunc(s.stores[:], func(store repairStore) bool {
-		return (store.role == roleFenced || store.role == roleFollower) && store.log.contains(s.stores[leader].base) && s.stores[leader].log.contains(store.applied)
+		return (store.role == rolePromised || store.role == roleFollower) && store.log.contains(s.stores[leader].base) && s.stores[leader].log.contains(store.applied)
 	})
 	if s.epoch < lastRepairEpoch && (!hasQuorum || m.rules.has(reformForReturnedStores) && waitsForCopy && hasReturnedStore) {
 		m.formFromAllStores(s, emit)
@@ -173,23 +173,23 @@ func (m repairModel) listFaults(s repairState, emit emitFunc[repairState]) {
 
 // listPartialFormations covers every set of stores that meta reaches. Only the avoidance of copies relies on its choice of the source.
 func (m repairModel) listPartialFormations(s repairState, source int, emit emitFunc[repairState]) {
-	for fenced := range uint(1 << repairStoreCount) {
-		if m.avoidsCopies && source != m.chooseSource(s, fenced) {
+	for promised := range uint(1 << repairStoreCount) {
+		if m.avoidsCopies && source != m.chooseSource(s, promised) {
 			continue
 		}
 		for unassigned := range repairStoreCount {
-			if fenced>>source&1 == 1 && fenced>>unassigned&1 == 0 && bits.OnesCount(fenced) >= 2 {
-				emit(s.form(source, unassigned, fenced), faultPrefix+"re-form from %d fenced voters", bits.OnesCount(fenced))
+			if promised>>source&1 == 1 && promised>>unassigned&1 == 0 && bits.OnesCount(promised) >= 2 {
+				emit(s.form(source, unassigned, promised), faultPrefix+"re-form from %d voters that promised", bits.OnesCount(promised))
 			}
 		}
 	}
 }
 
-// chooseSource returns the index of a store in fenced, or -1.
-func (m repairModel) chooseSource(s repairState, fenced uint) (source int) {
+// chooseSource returns the index of a store in promised, or -1.
+func (m repairModel) chooseSource(s repairState, promised uint) (source int) {
 	source = -1
 	for i := range s.stores {
-		if fenced>>i&1 == 0 {
+		if promised>>i&1 == 0 {
 			s.stores[i] = repairStore{}
 		}
 	}
@@ -224,11 +224,11 @@ func (m repairModel) formFromAllStores(s repairState, emit emitFunc[repairState]
 	}
 }
 
-// form starts the next epoch. fenced has one bit for each store.
-func (s repairState) form(source, unassigned int, fenced uint) repairState {
+// form starts the next epoch. promised has one bit for each store.
+func (s repairState) form(source, unassigned int, promised uint) repairState {
 	s.epoch++
 	for i := range s.stores {
-		s.stores[i].role = roleAbsent + repairRole(fenced>>i&1)
+		s.stores[i].role = roleAbsent + repairRole(promised>>i&1)
 	}
 	s.stores[unassigned].role, s.stores[source].role = roleUnassigned, roleLeader
 	s.stores[source].log[s.epoch] = 1
@@ -256,7 +256,7 @@ func (m repairModel) listLeaderSteps(s repairState, leaderIndex, i int, emit emi
 			next.stores[i] = repairStore{}
 			emit(next, faultPrefix+"remove a replaced replica")
 		}
-	case store.role == roleFenced, store.role == roleAbsent && s.canCommit():
+	case store.role == rolePromised, store.role == roleAbsent && s.canCommit():
 		next.stores[i].role = roleFollower
 		if hasDiverged && store.applied.getLength() >= leader.base.getLength() {
 			next.stores[i].role = roleDiverged

@@ -19,7 +19,7 @@ const (
 const (
 	catchUpBeforeVoting ruleSet = 1 << iota
 	formFromRequiredPosition
-	readRequiredAfterFence
+	readRequiredAfterEpochRecord
 	refuseOldEpoch
 	campaignWithEpochEntry
 	wipeDivergedState
@@ -65,8 +65,8 @@ type restartState struct {
 	replicas [replicaCount]replica
 	// prepared is the log up to an acknowledged prepare, and required that up to the last commit.
 	prepared, required entries
-	// requiredAtFence is what the coordinator has read.
-	requiredAtFence                   entries
+	// requiredAtEpochRecord is what the coordinator has read.
+	requiredAtEpochRecord             entries
 	epoch                             uint8
 	isFormed, hasLostDisk, hasLostLog bool
 }
@@ -109,10 +109,10 @@ func (m restartModel) listMetaSteps(s restartState, emit emitFunc[restartState])
 	}
 	if next := s; s.epoch < maxEpoch {
 		next.epoch, next.isFormed = s.epoch+1, false
-		if m.rules.has(readRequiredAfterFence) {
-			next.requiredAtFence = s.required
+		if m.rules.has(readRequiredAfterEpochRecord) {
+			next.requiredAtEpochRecord = s.required
 		}
-		emit(next, "fence the epoch")
+		emit(next, "record the epoch")
 	}
 }
 
@@ -139,7 +139,7 @@ func (m restartModel) listLocalSteps(s restartState, i int, emit emitFunc[restar
 func (m restartModel) listPairSteps(s restartState, i, j int, emit emitFunc[restartState]) {
 	actor, other := s.replicas[i], s.replicas[j]
 	holdsRequired := func(r replica) bool {
-		return r.log.contains(s.requiredAtFence) || !m.rules.has(formFromRequiredPosition)
+		return r.log.contains(s.requiredAtEpochRecord) || !m.rules.has(formFromRequiredPosition)
 	}
 	isBestSource := holdsRequired(actor) && (!holdsRequired(other) || !actor.log.isBehind(other.log))
 	if next, term := s, s.epoch*termsPerEpoch; !s.isFormed && isBestSource && actor.log.length < maxEntryCount {
@@ -204,7 +204,7 @@ func TestRestartProtocol(t *testing.T) {
 	checkRules(t, func(rules ruleSet) model[restartState] { return restartModel{rules} }, []namedRule{
 		{catchUpBeforeVoting, "a restarted replica catches up before it votes"},
 		{formFromRequiredPosition, "the source holds the required position"},
-		{readRequiredAfterFence, "the required position is read after the epoch is fenced"},
+		{readRequiredAfterEpochRecord, "the required position is read after the epoch is recorded"},
 		{refuseOldEpoch, "meta refuses positions of an old epoch"},
 		{campaignWithEpochEntry, "only a replica with an entry of the epoch campaigns"},
 		{wipeDivergedState, "a replica that applied discarded entries is wiped"},

@@ -3,7 +3,7 @@
 // A seeded generator makes page queries over skewed and correlated tables. Each is planned with fresh, stale
 // or no statistics. The default execution must give PostgreSQL's rows. It is compared with candidate plans that
 // start from every table and index, and should read at most 4 times the keys of the best, plus 1,000. A query
-// over that bound fails the test. About one seed in 1,000 does (journal/competing-plans.md); no default seed does.
+// over that bound fails the test. About one seed in 1,000 does (journal/decisions/competing-plans.md); no default seed does.
 //
 // The default takes seconds. For a long run, or to repeat a failure:
 //

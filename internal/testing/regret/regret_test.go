@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/gateway/exec"
+	"ordex.invalid/ordex.git/internal/gateway/spill"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/transport"
@@ -140,6 +141,7 @@ func (f *fixture) execute(p *plan.Plan, values *expr.Context, maxKeyCount int) (
 	limiter := &keyLimiter{maxKeyCount: maxKeyCount, cancel: cancel}
 	limiter.query, err = program.Start(ctx, exec.Options{
 		Reader: f.reader, Context: values, Pool: exec.NewMemoryPool(4 * budgetBytes), BudgetBytes: budgetBytes, Analyze: true, WaitObserver: limiter,
+		TempDirectory: &spill.Directory{Path: os.TempDir(), LimitBytes: 1 << 30}, TempFileLimitBytes: -1,
 	})
 	require.NoError(f, err)
 	var lines []string

@@ -38,10 +38,12 @@ func getBinary(t *testing.T) string {
 	return clustertest.BuildBinary(t)
 }
 
-func startCluster(t *testing.T) (dsn string) {
+func startCluster(t *testing.T) (dsn string) { return startClusterOf(t, getBinary(t)) }
+
+func startClusterOf(t *testing.T, binary string) (dsn string) {
 	flags := []string{"--memory-limit=512MiB"}
 	return clustertest.Start(t, cluster.Options{
-		Binary: getBinary(t), MetaCount: 1, Flags: map[cluster.Role][]string{cluster.RoleGateway: flags, cluster.RoleStore: flags},
+		Binary: binary, MetaCount: 1, Flags: map[cluster.Role][]string{cluster.RoleGateway: flags, cluster.RoleStore: flags},
 	}).DSNs[0]
 }
 
@@ -112,14 +114,45 @@ func TestRandomSchemasAreRestored(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			testSeed(t, seed)
+			dsn := startCluster(t)
+			buildSchema(t, dsn, seed, "", 5)
+			testSource(t, dsn, seed)
 		})
 	}
 }
 
-func testSeed(t *testing.T, seed uint64) {
-	dsn, dumpPath, backupPath := startCluster(t), filepath.Join(t.TempDir(), "dump.sql"), t.TempDir()
-	buildSchema(t, dsn, seed, "", 5)
+// The definitions of a release keep their results when they are migrated, and can then be dumped.
+func TestRandomSchemasOfReleasesAreMigrated(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			release := clustertest.BuildRelease(t, []string{clustertest.Version2Commit, clustertest.Version3Commit}[seed%2])
+			releaseDSN, backupPath := startClusterOf(t, release), t.TempDir()
+			buildSchema(t, releaseDSN, seed, "", 5)
+			runCommand(t, "", release, "backup", "--dsn", releaseDSN, "--to", backupPath)
+			restoreBackup := func() (dsn string) {
+				dsn = startCluster(t)
+				runCommand(t, "", getBinary(t), "restore", "--dsn", dsn, "--from", backupPath)
+				return dsn
+			}
+			source, target := sqltest.Connect(t, releaseDSN), sqltest.Connect(t, restoreBackup())
+			expected, actual := listUnrestrictedResults(t, source), listUnrestrictedResults(t, target)
+			for _, result := range slices.Clone(expected) {
+				// An internal error of the release is no result to keep.
+				if strings.HasSuffix(result.text, `: "XX000"`) {
+					require.NotContains(t, actual, result)
+					isOfRelation := func(item fact) bool { return item.relation == result.relation }
+					expected, actual = slices.DeleteFunc(expected, isOfRelation), slices.DeleteFunc(actual, isOfRelation)
+				}
+			}
+			assertSameFacts(t, expected, actual)
+			testSource(t, restoreBackup(), seed)
+		})
+	}
+}
+
+func testSource(t *testing.T, dsn string, seed uint64) {
+	dumpPath, backupPath := filepath.Join(t.TempDir(), "dump.sql"), t.TempDir()
 	dump, isPortable := writeDump(t, dsn, dumpPath)
 	runCommand(t, "", getBinary(t), "backup", "--dsn", dsn, "--to", backupPath)
 	client := sqltest.Connect(t, dsn)

@@ -152,6 +152,8 @@ var migrations = []string{
 	"CREATE TABLE <new> ()", "CREATE TYPE <new> AS ENUM ()", "CREATE VIEW <new> (<name8>) AS <query>", "ALTER TABLE <table> ADD UNIQUE (<key>)",
 	"ALTER TABLE <table> ALTER <key> TYPE <type> USING <key>::text::<type>", "ALTER TABLE <table> ALTER <text_column> SET DEFAULT <'sequence>::regclass::text",
 	"ALTER TABLE <table> ADD CHECK (<integer_column> <> currval(<'sequence>)) NOT VALID", "ALTER TABLE <table> OWNER TO CURRENT_USER",
+	"CREATE TABLE <new> (LIKE <relation> INCLUDING ALL)", "CREATE TABLE <new> <buckets> AS <query>", "ALTER TABLE <table> ADD UNIQUE NULLS NOT DISTINCT (<column>, <column2>)",
+	"CREATE MATERIALIZED VIEW <new> <buckets> AS <query> WITH NO DATA", "CREATE MATERIALIZED VIEW <new> (<name8>) AS <query> WITH NO DATA",
 	"DROP OWNED BY <role>", "ALTER ROLE CURRENT_USER SET lock_timeout = '5min'",
 	"SET search_path = <schema>, public", "SET timezone = 'America/New_York'", "RESET ALL",
 }

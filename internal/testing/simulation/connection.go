@@ -18,17 +18,19 @@ type chunk struct {
 
 // connection is one end of a stream. Its writes never block.
 type connection struct {
-	endpoint
+	*Endpoint
 	peer *connection
 	wake chan struct{}
 
 	input        []chunk
 	readDeadline time.Time
 	err          error
+	// heldUntil is the earliest time at which new writes can arrive.
+	heldUntil time.Time
 }
 
-func newConnection(owner endpoint) *connection {
-	return &connection{endpoint: owner, wake: make(chan struct{}, 1)}
+func newConnection(owner *Endpoint) *connection {
+	return &connection{Endpoint: owner, wake: make(chan struct{}, 1)}
 }
 
 func (c *connection) Read(data []byte) (int, error) {
@@ -73,7 +75,7 @@ func (c *connection) tryRead(data []byte) (count int, delay time.Duration, err e
 }
 
 func (c *connection) sendLocked(data []byte) {
-	c.peer.input = append(c.peer.input, chunk{data, c.drawArrivalTimeLocked(c.host, c.peer.host)})
+	c.peer.input = append(c.peer.input, chunk{data, getLatest(c.heldUntil, c.drawArrivalTimeLocked(c.host, c.peer.host))})
 	wait.Signal(c.peer.wake)
 }
 
@@ -95,9 +97,13 @@ func (c *connection) Write(data []byte) (int, error) {
 func (c *connection) Close() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.closeLocked()
+	return nil
+}
+
+func (c *connection) closeLocked() {
 	c.sendLocked(nil)
 	c.failLocked(net.ErrClosed)
-	return nil
 }
 
 func (c *connection) SetReadDeadline(deadline time.Time) error {

@@ -8,10 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"ordex.invalid/ordex.git/internal/data/types"
-	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
-	"ordex.invalid/ordex.git/internal/gateway/sql/session"
 )
 
 var (
@@ -29,35 +25,17 @@ const exportSQL = `SELECT o.created_at, o.id, o.total_cents, l.line_number, p.na
 FROM orders o JOIN line_items l ON l.order_id = o.id JOIN products p ON p.id = l.product_id
 WHERE o.seller_id = 1 ORDER BY o.created_at`
 
-// rowReceiver is the part of a client that queries and INSERT use.
-type rowReceiver struct {
-	session.Client
-	receive func(row []types.Datum)
-}
-
-func (*rowReceiver) BeginWait()                                                           {}
-func (*rowReceiver) EndWait()                                                             {}
-func (*rowReceiver) BeginRows([]planner.ResultColumn, []types.Format, *types.Environment) {}
-func (*rowReceiver) ReserveOutput(int) error                                              { return nil }
-func (*rowReceiver) SendSetting(_, _ string)                                              {}
-func (*rowReceiver) SendCompletion(string, int64) error                                   { return nil }
-
-func (r *rowReceiver) SendRow(row []types.Datum, _ bool) (isFull bool, err error) {
-	r.receive(row)
-	return false, nil
-}
-
 // shop is a session on a cluster whose tables are scattered over all stores.
 type shop struct {
 	*cluster
-	rowReceiver
 	t       *testing.T
-	session *session.Session
+	session *sqlSession
 }
 
-func (s *shop) execute(format string, arguments ...any) {
-	require.NoError(s.t, s.session.ExecuteText(fmt.Sprintf(format, arguments...)))
-	require.NoError(s.t, s.session.Sync())
+func (s *shop) execute(format string, arguments ...any) []row {
+	reply, err := s.session.send(simpleQuery, fmt.Sprintf(format, arguments...))
+	require.NoError(s.t, err)
+	return reply.rows
 }
 
 // insertRows adds product i, and order i with 1 + i % 5 line items, for each i that meets condition.
@@ -70,13 +48,16 @@ func (s *shop) insertRows(condition string) {
 }
 
 func startShop(t *testing.T) *shop {
-	s := &shop{t: t, cluster: startCluster(t, rand.New(rand.NewPCG(1, 0)), *exportStoreCount)}
-	engine := session.NewEngine(s.clients[0], session.Config{PoolBytes: 1 << 30, PlanCacheBytes: 1 << 20})
-	login, err := engine.FindLogin("ordex")
+	s := &shop{t: t, cluster: startCluster(t, clusterSettings{
+		metaCount: 5, storeCount: *exportStoreCount, gatewayCount: 1,
+		metaFlags:    []string{"--gc-delay=1s", "--log-segment-size=1MiB"},
+		storeFlags:   []string{"--cache-size=16MiB", "--row-cache-percent=50", "--log-segment-size=1MiB"},
+		gatewayFlags: []string{"--hot-cache-mib=1"},
+	}, rand.New(rand.NewPCG(1, 0)))}
+	var err error
+	s.session, err = openSession(s.gateways[0], nil)
 	require.NoError(t, err)
-	s.session, err = engine.OpenSession(&s.rowReceiver, login, "", nil)
-	require.NoError(t, err)
-	t.Cleanup(s.session.Close)
+	t.Cleanup(s.session.close)
 	s.execute(exportSchema)
 	// Ranges move fastest while they are nearly empty.
 	s.insertRows("i % 16 = 0")
@@ -90,15 +71,14 @@ func startShop(t *testing.T) *shop {
 
 // runExport checks the order and the number of the rows. Simulated time passes only in the network and in timers.
 func (s *shop) runExport() {
-	var rowCount, lastCreatedAt int64
-	s.receive = func(row []types.Datum) {
-		require.GreaterOrEqual(s.t, row[0].Int(), lastCreatedAt)
-		require.Equal(s.t, 1e10+row[2].Int(), row[1].Int())
-		lastCreatedAt = row[0].Int()
+	startTime, startWriteCount := time.Now(), getCounter(s.t, "ordex_kv_read_writes_total")
+	var rowCount, lastCreatedAt int
+	for _, values := range s.execute(exportSQL) {
+		require.GreaterOrEqual(s.t, values[0], lastCreatedAt)
+		require.Equal(s.t, 1e10+values[2], values[1])
+		lastCreatedAt = values[0]
 		rowCount++
 	}
-	startTime, startWriteCount := time.Now(), getCounter(s.t, "ordex_kv_read_writes_total")
-	s.execute(exportSQL)
 	require.EqualValues(s.t, 3**exportOrderCount, rowCount)
 	rowsPerSecond := float64(rowCount) / time.Since(startTime).Seconds()
 	rowsPerWrite := float64(rowCount) / (getCounter(s.t, "ordex_kv_read_writes_total") - startWriteCount)
@@ -111,8 +91,8 @@ func TestExportOnWideCluster(t *testing.T) {
 		s.network.SetDelays(Delays{Min: 4 * time.Millisecond, MeanJitter: 2 * time.Millisecond, OutlierFactor: 2})
 		s.runExport()
 		s.runExport()
-		for index := metaCount; index < len(s.servers); index += 20 {
-			s.network.SlowDown(s.servers[index].address, 50*time.Millisecond)
+		for index := 0; index < len(s.stores); index += 20 {
+			s.network.SlowDown(s.stores[index].address, 50*time.Millisecond)
 		}
 		startCount := getCounter(t, "ordex_kv_promoted_requests_total")
 		// Whether an export promotes a request depends on the scheduling, so further ones run until one does.

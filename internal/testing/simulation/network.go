@@ -1,10 +1,7 @@
-// Package simulation runs whole clusters in one process, on an in-memory network and the clock of testing/synctest.
-//
-// A seed fixes the settings, the faults and the requests. The order of goroutines stays the Go scheduler's,
-// so a failing seed is likely to fail again, but not certain to.
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net"
@@ -14,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
 // Delays is the distribution of the time that a write takes to arrive.
@@ -24,6 +21,9 @@ type Delays struct {
 	OutlierFactor   int
 }
 
+// Link is one direction between two hosts. An empty name stands for every host.
+type Link struct{ From, To string }
+
 // Network connects named hosts. Like TCP, it delays bytes and breaks connections, but loses nothing silently.
 type Network struct {
 	// mutex also guards all connections.
@@ -31,8 +31,8 @@ type Network struct {
 	random      *rand.Rand
 	listeners   map[string]*listener
 	connections []*connection
-	// heldUntil is, by host, the earliest time at which what it sends or receives can arrive.
-	heldUntil map[string]time.Time
+	// heldUntil is the earliest time at which new traffic can arrive.
+	heldUntil map[Link]time.Time
 	// extraDelays is added, by host, to what it sends or receives.
 	extraDelays map[string]time.Duration
 	delays      Delays
@@ -40,7 +40,7 @@ type Network struct {
 
 // NewNetwork returns a network whose delays follow seed.
 func NewNetwork(seed uint64) *Network {
-	n := &Network{random: rand.New(rand.NewPCG(seed, 0)), listeners: map[string]*listener{}, heldUntil: map[string]time.Time{}}
+	n := &Network{random: rand.New(rand.NewPCG(seed, 0)), listeners: map[string]*listener{}, heldUntil: map[Link]time.Time{}}
 	n.extraDelays = map[string]time.Duration{}
 	n.SetDelays(Delays{Min: 100 * time.Microsecond, MeanJitter: 500 * time.Microsecond, OutlierFactor: 40})
 	return n
@@ -53,8 +53,8 @@ func (n *Network) SetDelays(delays Delays) {
 	n.delays = delays
 }
 
-// Attach returns the network as one host sees it.
-func (n *Network) Attach(host string) transport.Network { return endpoint{n, host} }
+// Attach returns the network as one process on host sees it.
+func (n *Network) Attach(host string) *Endpoint { return &Endpoint{Network: n, host: host} }
 
 // SlowDown adds delay to all later traffic of host.
 func (n *Network) SlowDown(host string, delay time.Duration) {
@@ -63,23 +63,61 @@ func (n *Network) SlowDown(host string, delay time.Duration) {
 	n.extraDelays[host] = delay
 }
 
-// Isolate holds back all new traffic of host for duration.
-func (n *Network) Isolate(host string, duration time.Duration) {
+// HoldLink holds back all new traffic in one direction for duration.
+func (n *Network) HoldLink(held Link, duration time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.heldUntil[host] = time.Now().Add(duration)
+	n.heldUntil[held] = getLatest(n.heldUntil[held], time.Now().Add(duration))
+}
+
+// Isolate holds back all new traffic of host for duration.
+func (n *Network) Isolate(host string, duration time.Duration) {
+	n.HoldLink(Link{From: host}, duration)
+	n.HoldLink(Link{To: host}, duration)
+}
+
+// HoldConnections is HoldLink for the open connections only, so that later ones overtake them.
+func (n *Network) HoldConnections(held Link, duration time.Duration) {
+	n.visitConnections(held, func(c *connection) { c.heldUntil = time.Now().Add(duration) })
 }
 
 // ResetConnections breaks the connections of host, and drops the bytes that are on their way.
 func (n *Network) ResetConnections(host string) {
+	n.visitConnections(Link{From: host}, func(c *connection) {
+		c.failLocked(syscall.ECONNRESET)
+		c.peer.failLocked(syscall.ECONNRESET)
+	})
+}
+
+// AbandonConnections breaks only the ends that host has. Its peers get all that it has sent, and later the end of the stream.
+func (n *Network) AbandonConnections(host string) {
+	n.visitConnections(Link{From: host}, func(c *connection) {
+		c.heldUntil = getLatest(c.heldUntil, time.Now()).Add(time.Second)
+		c.failLocked(syscall.ECONNRESET)
+	})
+}
+
+// GetLastArrivalTime returns when all that has been sent will have arrived.
+func (n *Network) GetLastArrivalTime() (last time.Time) {
+	n.visitConnections(Link{}, func(c *connection) {
+		for _, pending := range c.input {
+			last = getLatest(last, pending.arrivalTime)
+		}
+	})
+	return last
+}
+
+func (n *Network) visitConnections(link Link, visitLocked func(*connection)) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, c := range n.connections {
-		if c.host == host || c.peer.host == host {
-			c.failLocked(syscall.ECONNRESET)
+		if cmp.Or(link.From, c.host) == c.host && cmp.Or(link.To, c.peer.host) == c.peer.host {
+			visitLocked(c)
 		}
 	}
 }
+
+func getLatest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
 // drawArrivalTimeLocked has a long tail, so that replies overtake each other and requests are hedged.
 func (n *Network) drawArrivalTimeLocked(from, to string) time.Time {
@@ -87,36 +125,67 @@ func (n *Network) drawArrivalTimeLocked(from, to string) time.Time {
 	if n.random.IntN(100) == 0 {
 		delay *= time.Duration(n.delays.OutlierFactor)
 	}
-	return slices.MaxFunc([]time.Time{time.Now(), n.heldUntil[from], n.heldUntil[to]}, time.Time.Compare).Add(delay + n.extraDelays[from] + n.extraDelays[to])
+	sendTime := getLatest(time.Now(), n.heldUntil[Link{From: from}], n.heldUntil[Link{To: to}], n.heldUntil[Link{from, to}])
+	return sendTime.Add(delay + n.extraDelays[from] + n.extraDelays[to])
 }
 
-type endpoint struct {
+// Endpoint is the transport.Network of one process.
+type Endpoint struct {
 	*Network
-	host string
+	host       string
+	isDetached bool
 }
 
-func (e endpoint) Listen(address string) (net.Listener, error) {
+// Detach closes the sockets of the process, as its death would. It can open no further ones.
+func (e *Endpoint) Detach() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isDetached = true
+	for _, c := range e.connections {
+		if c.Endpoint == e {
+			c.closeLocked()
+		}
+	}
+	for _, l := range e.listeners {
+		if l.Endpoint == e {
+			l.closeLocked()
+		}
+	}
+}
+
+// Listen implements transport.Network.
+func (e *Endpoint) Listen(address string) (net.Listener, error) {
 	parsed, err := netip.ParseAddrPort(address)
 	if err != nil {
 		return nil, err
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if e.isDetached {
+		return nil, net.ErrClosed
+	}
 	if e.listeners[address] != nil {
 		return nil, syscall.EADDRINUSE
 	}
-	e.listeners[address] = &listener{endpoint: e, address: parsed, backlog: make(chan *connection, 1024)}
+	e.listeners[address] = &listener{Endpoint: e, address: parsed, backlog: make(chan *connection, 1024)}
 	return e.listeners[address], nil
 }
 
-func (e endpoint) Dial(_ context.Context, address string) (net.Conn, error) {
+// Dial implements transport.Network. A host that listens is named by its address.
+func (e *Endpoint) Dial(ctx context.Context, address string) (net.Conn, error) {
+	e.mutex.Lock()
+	replyTime := getLatest(e.drawArrivalTimeLocked(e.host, address), e.drawArrivalTimeLocked(address, e.host))
+	e.mutex.Unlock()
+	if err := wait.Sleep(ctx, time.Until(replyTime)); err != nil {
+		return nil, err
+	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	target := e.listeners[address]
-	if target == nil || len(target.backlog) == cap(target.backlog) {
+	if e.isDetached || target == nil || len(target.backlog) == cap(target.backlog) {
 		return nil, syscall.ECONNREFUSED
 	}
-	local, remote := newConnection(e), newConnection(target.endpoint)
+	local, remote := newConnection(e), newConnection(target.Endpoint)
 	local.peer, remote.peer = remote, local
 	e.connections = append(slices.DeleteFunc(e.connections, func(c *connection) bool { return c.err != nil }), local, remote)
 	target.backlog <- remote
@@ -124,7 +193,7 @@ func (e endpoint) Dial(_ context.Context, address string) (net.Conn, error) {
 }
 
 type listener struct {
-	endpoint
+	*Endpoint
 	address netip.AddrPort
 	backlog chan *connection
 }
@@ -142,9 +211,13 @@ func (l *listener) Accept() (net.Conn, error) {
 func (l *listener) Close() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.closeLocked()
+	return nil
+}
+
+func (l *listener) closeLocked() {
 	if l.listeners[l.address.String()] == l {
 		delete(l.listeners, l.address.String())
 		close(l.backlog)
 	}
-	return nil
 }

@@ -138,8 +138,8 @@ func (c *Client) WaitUntil(text, expected string) {
 // CompareScripts runs each testdata/*.sql file on the Ordex gateway at dsn and on PostgreSQL, and requires
 // the same output, notices and transaction status. A query string starts at each line that is neither
 // indented nor a comment; one leading tab is removed from the lines that continue it.
-func CompareScripts(t *testing.T, dsn string) {
-	reference := clustertest.StartPostgres(t, "timezone=UTC")
+func CompareScripts(t *testing.T, dsn string, postgresSettings ...string) {
+	reference := clustertest.StartPostgres(t, append(postgresSettings, "timezone=UTC")...)
 	paths, err := filepath.Glob("testdata/*.sql")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
@@ -150,15 +150,16 @@ func CompareScripts(t *testing.T, dsn string) {
 			expected, actual := Connect(t, reference.DSN), Connect(t, dsn)
 			for line := range strings.SplitSeq(strings.ReplaceAll(string(script), "\n\t", "\x00"), "\n") {
 				if text := strings.ReplaceAll(line, "\x00", "\n"); text != "" && !strings.HasPrefix(text, "--") {
-					outcome := actual.describeOutcome(text)
-					require.Equal(t, expected.describeOutcome(text), outcome, "%s: %v", text, actual.lastError)
+					outcome := actual.DescribeOutcome(text)
+					require.Equal(t, expected.DescribeOutcome(text), outcome, "%s: %v", text, actual.lastError)
 				}
 			}
 		})
 	}
 }
 
-func (c *Client) describeOutcome(text string) string {
+// DescribeOutcome runs text, and returns its notices, its output and the transaction status.
+func (c *Client) DescribeOutcome(text string) string {
 	c.notices = nil
 	output := c.Run(text)
 	return strings.Join(append(c.notices, output, "status "+string(c.TxStatus())), "\n")

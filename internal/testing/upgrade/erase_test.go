@@ -40,13 +40,20 @@ func TestEraseRewritesSymbolTablesOfVersion2(t *testing.T) {
 		client.MustRun(statement)
 		runCommand(t, c.DataDirectory, c.oldBinary, "admin", "erase", "--data-dir", c.DataDirectory)
 	}
-	c.restartInTurn(c.newBinary, c.Stores...)
+	// Without this step through 0.3, the data would go straight to the newest version.
+	replaceBinary(clustertest.BuildRelease(t, clustertest.Version3Commit), c.GetProcesses()...)
+	c.waitUntilHealthy()
+	runCommand(t, c.DataDirectory, c.Metas[0].Command[0], "admin", "upgrade", "--data-dir", ".")
+	c.restartWithNewBinary()
 	require.NotEmpty(t, listFilesWithSurname())
 
 	operator, err := admin.Open(c.ClientConfig)
 	require.NoError(t, err)
 	defer operator.Close()
-	require.NoError(t, operator.Erase(t.Context(), nil))
+	require.ErrorContains(t, operator.Erase(t.Context(), nil), "run 'ordex admin upgrade'", "version 3 cannot erase in meta")
 	require.Empty(t, listFilesWithSurname())
-	client.Expect("SELECT count(*) FROM orders", "29400")
+	_, err = operator.UpgradeCluster(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, operator.Erase(t.Context(), nil))
+	sqltest.Connect(t, c.DSNs[0]).Expect("SELECT count(*) FROM orders", "29400")
 }

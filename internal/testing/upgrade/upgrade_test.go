@@ -1,22 +1,18 @@
-// Package upgrade checks that the data and the dumps of released versions open whole.
+// Package upgrade checks that the data, backups and dumps of all releases open whole, and that the last release upgrades without a stop.
 package upgrade
 
 import (
-	"bytes"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/testing/clustertest"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 	"ordex.invalid/ordex.git/internal/tools/cluster"
@@ -73,7 +69,8 @@ func runTransfers(client *sqltest.Client, writer int, acknowledgedCount *atomic.
 	}
 }
 
-func TestReleasedDataAndDumpOpenWhole(t *testing.T) {
+func TestDataAndDumpOfVersion1OpenAfterKill(t *testing.T) {
+	t.Parallel()
 	releasedBinary, currentBinary := clustertest.BuildRelease(t, clustertest.Version1Commit), clustertest.BuildBinary(t)
 	directory, dumpPath := t.TempDir(), filepath.Join(t.TempDir(), "dump")
 	released, err := cluster.StartExternal(t.Context(), []string{releasedBinary}, directory)
@@ -86,7 +83,6 @@ func TestReleasedDataAndDumpOpenWhole(t *testing.T) {
 	}
 	expectedItems := client.MustRun("SELECT * FROM items ORDER BY added_at DESC")
 	runCommand(t, directory, releasedBinary, "dump", "--dsn", dsn, "--file", dumpPath)
-	checkVersionsRefuseEachOther(t, released.Manifest)
 
 	var acknowledgedCounts [writerCount]atomic.Int64
 	var writers sync.WaitGroup
@@ -131,21 +127,47 @@ func TestReleasedDataAndDumpOpenWhole(t *testing.T) {
 	checkItemConstraints(client)
 }
 
+func TestDataAndBackupsOfVersion2OpenAfterKill(t *testing.T) {
+	c := startLoadedCluster(t, clustertest.Version2Commit)
+	// This logs version 2, which meta's state otherwise lacks.
+	runCommand(t, c.DataDirectory, c.oldBinary, "admin", "upgrade", "--data-dir", ".")
+	c.checkDataAndBackupsAfterKill(version.Supported.Newest)
+}
+
+func TestDataAndBackupsOfVersion3OpenAfterKill(t *testing.T) {
+	startLoadedCluster(t, clustertest.Version3Commit).checkDataAndBackupsAfterKill(version.Integrity)
+}
+
+func (c *loadedCluster) checkDataAndBackupsAfterKill(expectedVersion version.Cluster) {
+	t := c.t
+	const itemsQuery = "SELECT * FROM items ORDER BY added_at DESC"
+	expectedItems := sqltest.Connect(t, c.DSNs[0]).MustRun(itemsQuery)
+	c.verify(c.oldBinary)
+	directory := t.TempDir()
+	runCommand(t, directory, c.oldBinary, "backup", "--dsn", c.DSNs[0], "--to", "backup")
+	runCommand(t, directory, c.oldBinary, "dump", "--dsn", c.DSNs[0], "--file", "dump")
+	sqltest.Connect(t, c.DSNs[0]).MustRun("BEGIN; " + fmt.Sprintf(documentInsert, 10000))
+	sqltest.Connect(t, c.DSNs[0]).MustRun(fmt.Sprintf(documentInsert, 0))
+	c.restartWithNewBinary()
+	c.requireClusterVersion(expectedVersion)
+	c.verifyWrites(sqltest.Connect(t, c.DSNs[0]))
+	runCommand(t, c.DataDirectory, c.newBinary, "admin", "upgrade", "--data-dir", ".")
+	c.verify(c.newBinary)
+	client := sqltest.Connect(t, c.DSNs[0])
+	client.Expect(itemsQuery, expectedItems)
+	client.Expect("SELECT count(*), max(id) FROM documents", "2000|1999")
+
+	for _, source := range [][]string{{"--from", "backup"}, {"--file", "dump"}} {
+		dsn := sqltest.StartCluster(t).DSNs[0]
+		runCommand(t, directory, c.newBinary, "restore", "--dsn", dsn, source[0], source[1])
+		client := sqltest.Connect(t, dsn)
+		client.Expect(itemsQuery, expectedItems)
+		client.Expect("SELECT sum(balance), (SELECT count(*) FROM round_2_view) FROM accounts", "0|3")
+		checkItemConstraints(client)
+	}
+}
+
 func checkItemConstraints(client *sqltest.Client) {
 	client.Expect("INSERT INTO items (code) VALUES ('item 7')", "ERROR 23505")
 	client.Expect("BEGIN; INSERT INTO items (code) VALUES ('new') RETURNING id > 20000; ROLLBACK", "BEGIN\nt\nINSERT 0 1\nROLLBACK")
-}
-
-func checkVersionsRefuseEachOther(t *testing.T, released cluster.Manifest) {
-	node, err := transport.NewNode(transport.Config{})
-	require.NoError(t, err)
-	defer node.Close()
-	member := released.Processes[slices.IndexFunc(released.Processes, func(p cluster.ProcessInfo) bool { return p.Role == cluster.RoleMeta })]
-	_, err = node.DescribePeer(t.Context(), node.GetPeer(member.Address, transport.ClassControl))
-	require.ErrorContains(t, err, "the peer implements cluster version 1")
-	require.EventuallyWithT(t, func(collector *assert.CollectT) {
-		log, err := os.ReadFile(member.LogPath)
-		require.NoError(collector, err)
-		require.True(collector, bytes.Contains(log, []byte("the peer uses protocol version")))
-	}, sqltest.Timeout, 10*time.Millisecond)
 }

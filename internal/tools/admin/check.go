@@ -49,26 +49,6 @@ func (c *Client) Check(ctx context.Context, tableName string, progress Progress)
 	return checker.report, err
 }
 
-// runWithReader calls run with a pinned snapshot that includes every commit before the call.
-func (c *Client) runWithReader(ctx context.Context, run func(*kv.Reader) error) error {
-	node, err := transport.NewNode(c.node.Config()) // A node serves one kv.Client.
-	if err != nil {
-		return err
-	}
-	defer node.Close()
-	client, err := kv.Open(ctx, node, kv.Config{DisableHotCache: true})
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	reader := client.NewReader()
-	if err := reader.Begin(ctx); err != nil {
-		return err
-	}
-	defer reader.End()
-	return run(reader)
-}
-
 // checker holds the state of one Check.
 type checker struct {
 	client    *Client
@@ -149,7 +129,8 @@ func (c *checker) scrubStores(ctx context.Context, view *feed.View) {
 	}
 }
 
-func (c *checker) checkTables(ctx context.Context, reader *kv.Reader, tableName string) error {
+// digestTables compares the replicas of a table, or of all, and reports whether it has the digests of all spans.
+func (c *checker) digestTables(ctx context.Context, reader *kv.Reader, tableName string) (isComplete bool, err error) {
 	c.timestamp = reader.Snapshot().Timestamp
 	var spans []*storepb.Span
 	for _, stored := range reader.Snapshot().Catalog.ListTables() {
@@ -158,7 +139,7 @@ func (c *checker) checkTables(ctx context.Context, reader *kv.Reader, tableName 
 		}
 		table, err := catalog.DecodeDescriptor(stored.Id, stored.Version, stored.Definition)
 		if err != nil {
-			return fmt.Errorf("check table %q: %w", stored.Name, err)
+			return false, fmt.Errorf("check table %q: %w", stored.Name, err)
 		}
 		table.Indexes = slices.DeleteFunc(table.Indexes, func(index *catalog.Index) bool { return index.State != catalog.IndexPublic })
 		for _, index := range table.Indexes {
@@ -166,10 +147,14 @@ func (c *checker) checkTables(ctx context.Context, reader *kv.Reader, tableName 
 			spans = append(spans, c.addIndex(index.ID))
 		}
 	}
-	isComplete := c.compareAllSpans(ctx, spans)
+	isComplete = c.compareAllSpans(ctx, spans)
 	slices.Sort(c.report.Problems)
-	if !isComplete {
-		return context.Cause(ctx)
+	return isComplete, context.Cause(ctx)
+}
+
+func (c *checker) checkTables(ctx context.Context, reader *kv.Reader, tableName string) error {
+	if isComplete, err := c.digestTables(ctx, reader, tableName); !isComplete {
+		return err
 	}
 	for _, primaryID := range slices.Sorted(maps.Keys(c.tables)) {
 		if err := c.compareIndexes(ctx, reader, c.tables[primaryID]); err != nil {

@@ -1,17 +1,14 @@
 package admin
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/data/encoding"
-	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
@@ -29,7 +26,7 @@ const (
 func (c *checker) compareIndexes(ctx context.Context, reader *kv.Reader, table *catalog.Table) error {
 	for _, index := range table.Indexes[1:] {
 		stored, derived := c.stored[index.ID], c.derived[index.ID]
-		if proto.Equal(stored, derived) {
+		if c.matchesRows(index) {
 			continue
 		}
 		c.addProblem("index %q does not match table %q: it has %d entries for %d rows", index.Name, table.Name, stored.EntryCount, derived.EntryCount)
@@ -44,54 +41,25 @@ func (c *checker) compareIndexes(ctx context.Context, reader *kv.Reader, table *
 	return nil
 }
 
-type expectedEntry struct{ key, value []byte }
+func (c *checker) matchesRows(index *catalog.Index) bool {
+	return proto.Equal(c.stored[index.ID], c.derived[index.ID])
+}
 
 // findWrongEntries returns the keys in index of some rows whose entry is missing or has another value.
 func findWrongEntries(ctx context.Context, reader *kv.Reader, table *catalog.Table, index *catalog.Index) (wrongKeys [][]byte, err error) {
-	slots := make([]encoding.ColumnSlot, len(table.Columns))
-	for i := range slots {
-		slots[i] = encoding.ColumnSlot{Column: i, Slot: i}
-	}
-	primary, row := table.GetPrimaryIndex(), make([]types.Datum, len(slots))
-	decoder, err := encoding.NewDecoder(primary.Layout, slots)
-	scan := kv.Scan{Start: rangemap.GetIndexStart(primary.ID), End: rangemap.GetIndexStart(primary.ID + 1), PageBytes: scanPageBytes}
+	deriver, err := newEntryDeriver(table, index)
+	primaryID := table.GetPrimaryIndex().ID
+	scan := kv.Scan{Start: rangemap.GetIndexStart(primaryID), End: rangemap.GetIndexStart(primaryID + 1), PageBytes: scanPageBytes}
 	deadline := time.Now().Add(exampleSearchDuration)
-	for isComplete := false; err == nil && !isComplete && len(wrongKeys) < maxExampleCount && time.Now().Before(deadline); {
-		var expected []expectedEntry
-		isComplete, err = reader.ReadPage(ctx, &scan, nil, func(rowKey, rowValue []byte) error {
-			if err := decoder.Decode(rowKey, rowValue, row, new([]byte)); err != nil {
-				return err
-			}
-			entry := encoding.Entry{Computer: encoding.Computer{HasStoredEntry: true}}
-			hasEntry, err := entry.Encode(index.Layout, index.Name, row)
-			if hasEntry {
-				expected = append(expected, expectedEntry{entry.Key, entry.Value})
-			}
-			return err
-		})
-		for chunk := range slices.Chunk(expected, lookupBatchLength) {
-			if err == nil {
-				wrongKeys, err = appendWrongKeys(ctx, wrongKeys, reader, chunk)
-			}
+	for hasMore := true; err == nil && hasMore && len(wrongKeys) < maxExampleCount && time.Now().Before(deadline); {
+		var rows []keyValue
+		var mismatches []mismatch
+		if rows, hasMore, err = readPage(ctx, reader, &scan); err == nil {
+			mismatches, err = deriver.findMismatches(ctx, reader, rows)
+		}
+		for _, found := range mismatches {
+			wrongKeys = append(wrongKeys, found.expected.key)
 		}
 	}
 	return wrongKeys, err
-}
-
-func appendWrongKeys(ctx context.Context, wrongKeys [][]byte, reader *kv.Reader, expected []expectedEntry) ([][]byte, error) {
-	batch := reader.NewBatch(len(expected))
-	defer batch.Release()
-	for _, entry := range expected {
-		batch.AddPoint(entry.key)
-	}
-	batch.Start(kv.ReadOptions{MaxBytes: scanPageBytes, Bulk: true})
-	if err := batch.Wait(ctx); err != nil {
-		return nil, err
-	}
-	for i, entry := range expected {
-		if result := batch.GetResult(i); result.Status == kv.Complete && (!result.Found || !bytes.Equal(result.Data, entry.value)) {
-			wrongKeys = append(wrongKeys, entry.key)
-		}
-	}
-	return wrongKeys, nil
 }

@@ -15,7 +15,6 @@ import (
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/transport"
-	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
@@ -140,7 +139,7 @@ func (c *checker) compareReplicas(ctx context.Context, view *feed.View, groupID 
 	err = c.callReplicas(ctx, view, storeIDs, bulkpb.MethodDigest, func(i int) (proto.Message, proto.Message) {
 		request := &bulkpb.DigestRequest{Source: source}
 		table := c.tables[indexID]
-		if table != nil && c.client.node.GetClusterVersion() >= version.Integrity {
+		if table != nil {
 			request.DroppedPositions = table.GetPrimaryIndex().Layout.ListDroppedFields()
 		}
 		if table != nil && i == 0 {

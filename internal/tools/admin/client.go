@@ -18,6 +18,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
 )
 
 const (
@@ -77,6 +78,43 @@ func (c *Client) getView(ctx context.Context) (*feed.View, error) {
 	return c.follower.GetView(), err
 }
 
+// runWithReader calls run with a pinned snapshot that includes every commit before the call.
+func (c *Client) runWithReader(ctx context.Context, run func(*kv.Reader) error) error {
+	return c.runWithKVClient(ctx, func(client *kv.Client) error {
+		reader := client.NewReader()
+		if err := reader.Begin(ctx); err != nil {
+			return err
+		}
+		defer reader.End()
+		return run(reader)
+	})
+}
+
+func (c *Client) runWithKVClient(ctx context.Context, run func(*kv.Client) error) error {
+	node, err := transport.NewNode(c.node.Config()) // A node serves one kv.Client.
+	if err != nil {
+		return err
+	}
+	defer node.Close()
+	client, err := kv.Open(ctx, node, kv.Config{DisableHotCache: true})
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	return run(client)
+}
+
+// getConfirmedView is getView, but a deposed meta leader cannot make the result outdated.
+func (c *Client) getConfirmedView(ctx context.Context, client *kv.Client) (view *feed.View, err error) {
+	reader := client.NewReader()
+	defer reader.End()
+	err = reader.Begin(ctx)
+	for err == nil && (view == nil || view.Timestamp < reader.Snapshot().Timestamp) {
+		view, err = c.getView(ctx)
+	}
+	return view, err
+}
+
 func findTable(view *feed.View, name string) (*metapb.Table, error) {
 	findIndex := func(key string) int {
 		return slices.IndexFunc(view.Catalog.ListTables(), func(table *metapb.Table) bool { return table.Name == key })
@@ -95,7 +133,7 @@ func findTable(view *feed.View, name string) (*metapb.Table, error) {
 type Layout struct {
 	// Indexes has the ranges of each index, in key order.
 	Indexes [][]rangemap.Range
-	// GroupIDs lists every group of the cluster.
+	// GroupIDs lists the groups that accept ranges.
 	GroupIDs []uint32
 }
 
@@ -114,7 +152,7 @@ func (c *Client) GetLayout(ctx context.Context, tableName string) (Layout, error
 		layout.Indexes = append(layout.Indexes, slices.Collect(view.Ranges.GetIndex(index.Id).All()))
 	}
 	for _, group := range view.Topology.ListGroups() {
-		if !group.IsUnavailable {
+		if group.AcceptsRanges() {
 			layout.GroupIDs = append(layout.GroupIDs, group.Id)
 		}
 	}

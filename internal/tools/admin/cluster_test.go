@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"maps"
 	"strings"
 	"sync"
 	"testing"
@@ -38,6 +39,11 @@ func newFixture(t *testing.T, metaFlags ...string) *fixture {
 
 func newFixtureWith(t *testing.T, options cluster.Options) *fixture {
 	t.Parallel()
+	// The slow-query log quotes literals, and Erase does not cover the output of processes.
+	flags := map[cluster.Role][]string{}
+	maps.Copy(flags, options.Flags)
+	flags[cluster.RoleGateway] = append(flags[cluster.RoleGateway], "--slow-query-threshold=-1s")
+	options.Flags = flags
 	f := &fixture{t: t, cluster: clustertest.Start(t, options)}
 	var err error
 	f.Client, err = admin.Open(f.cluster.ClientConfig)

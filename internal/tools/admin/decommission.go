@@ -9,7 +9,6 @@ import (
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/wait"
-	"ordex.invalid/ordex.git/internal/meta/placement"
 )
 
 // FindStores returns the ID of each store, which is named by its ID or its address.
@@ -34,14 +33,6 @@ func (c *Client) FindStores(ctx context.Context, names []string) ([]uint32, erro
 
 // StartDecommission makes the stores give up their replicas, if enough others can take them.
 func (c *Client) StartDecommission(ctx context.Context, storeIDs []uint32) error {
-	view, err := c.getView(ctx)
-	if err != nil {
-		return err
-	}
-	// Meta checks this too, except in a build of cluster version 2.
-	if err := placement.CheckDecommission(view.Topology.ListStores(), storeIDs); err != nil {
-		return err
-	}
 	return c.setMembership(ctx, storeIDs, metapb.Membership_MEMBERSHIP_DECOMMISSIONING)
 }
 

@@ -137,10 +137,10 @@ func TestEraseKeepsTheFieldsOfAnIndexThatAnOpenTransactionCreated(t *testing.T) 
 	f.execute("ALTER TABLE users DROP COLUMN legacy_id")
 	f.execute("BEGIN")
 	f.execute("CREATE UNIQUE INDEX ON users (email)")
-	fields, tableNames, err := admin.ListDroppedFields(f.fetchView())
+	fields, err := admin.ListDroppedFields(f.fetchView())
 	require.NoError(t, err)
-	require.Equal(t, []string{"users"}, tableNames)
 	require.Len(t, fields, 1)
+	require.Len(t, fields[0].Positions, 1)
 	f.execute("COMMIT")
 }
 

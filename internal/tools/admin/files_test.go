@@ -115,26 +115,24 @@ func readFile(t *testing.T, path string) []byte {
 	return content
 }
 
-// findText returns the files of the stores that hold text, compressed in a segment or as it is.
+// findText returns the files of all nodes that hold text, compressed in a segment or as it is.
 func (f *fixture) findText(text string) (paths []string) {
-	for _, store := range f.cluster.Stores {
-		require.NoError(f.t, filepath.WalkDir(store.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
-			if err != nil || entry.IsDir() {
-				return err
+	require.NoError(f.t, filepath.WalkDir(f.cluster.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		content := readFile(f.t, path)
+		if index, err := segment.ReadIndex(bytes.NewReader(content), int64(len(content))); err == nil {
+			entries := segment.NewIterator(bytes.NewReader(content), index, segment.IteratorOptions{})
+			for entries.First(); entries.Valid(); entries.Next() {
+				content = append(append(content, entries.Key()...), entries.Value()...)
 			}
-			content := readFile(f.t, path)
-			if index, err := segment.ReadIndex(bytes.NewReader(content), int64(len(content))); err == nil {
-				entries := segment.NewIterator(bytes.NewReader(content), index, segment.IteratorOptions{})
-				for entries.First(); entries.Valid(); entries.Next() {
-					content = append(append(content, entries.Key()...), entries.Value()...)
-				}
-			}
-			if bytes.Contains(content, []byte(text)) {
-				paths = append(paths, path)
-			}
-			return nil
-		}))
-	}
+		}
+		if bytes.Contains(content, []byte(text)) {
+			paths = append(paths, path)
+		}
+		return nil
+	}))
 	return paths
 }
 

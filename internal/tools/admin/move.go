@@ -17,11 +17,13 @@ import (
 )
 
 const (
-	// maxMovesPerWave leaves capacity in meta for the balancer and for other commands.
-	maxMovesPerWave = state.MaxActiveMoves / 2
-	maxSpansPerMove = 128
+	// maxMovesPerBatch leaves capacity in meta for the balancer and for other commands.
+	maxMovesPerBatch = state.MaxActiveMoves / 2
+	maxSpansPerMove  = 128
 	// moveStallTimeout is how long moves may keep being cancelled before MoveRanges gives up.
 	moveStallTimeout = time.Minute
+	// stallTimeout is how long a command waits for moves or a job without progress. It exceeds meta's timeout of one transfer.
+	stallTimeout = 11 * time.Minute
 )
 
 // Scatter moves each range of a table to another group, at random but evenly, and returns when all have arrived.
@@ -83,21 +85,29 @@ func chooseDestinations(sources, groupIDs []uint32, random *rand.Rand) []uint32 
 // MoveRanges moves the keys of each target to the target's GroupID, and returns when each has been there.
 // The targets are disjoint, and need not match current boundaries.
 func (c *Client) MoveRanges(ctx context.Context, targets []rangemap.Range, progress Progress) error {
+	return c.moveRanges(ctx, targets, false, progress)
+}
+
+// moveRanges is MoveRanges. An automatic move is cancelled and repeated where another would abort a long transaction.
+func (c *Client) moveRanges(ctx context.Context, targets []rangemap.Range, isAutomatic bool, progress Progress) error {
 	pending, lastProgress := slices.Clone(targets), time.Now()
 	for {
 		view, err := c.getView(ctx)
 		if err != nil {
 			return err
 		}
-		var wave moveWave
+		var batch moveBatch
 		previousCount := len(pending)
-		pending = slices.DeleteFunc(pending, func(target rangemap.Range) bool { return !wave.add(view, target) })
+		pending = slices.DeleteFunc(pending, func(target rangemap.Range) bool { return !batch.add(view, target) })
 		doneCount := len(targets) - len(pending)
 		progress.report("moving ranges", doneCount, len(targets))
 		if len(pending) == 0 {
 			return nil
 		}
-		if i := slices.IndexFunc(pending, func(target rangemap.Range) bool { return view.Topology.GetGroup(target.GroupID) == nil }); i >= 0 {
+		if i := slices.IndexFunc(pending, func(target rangemap.Range) bool {
+			group := view.Topology.GetGroup(target.GroupID)
+			return group == nil || group.IsDropped
+		}); i >= 0 {
 			return fmt.Errorf("group %d does not exist", pending[i].GroupID)
 		}
 		if len(pending) < previousCount {
@@ -105,7 +115,7 @@ func (c *Client) MoveRanges(ctx context.Context, targets []rangemap.Range, progr
 		} else if time.Since(lastProgress) > moveStallTimeout {
 			return fmt.Errorf("%d ranges have not moved for %s; see 'ordex admin status' and the log of the meta leader", len(pending), moveStallTimeout)
 		}
-		if err := c.runMoves(ctx, wave.moves, func(spanCount int) {
+		if err := c.runMoves(ctx, &metapb.BeginMovesCommand{Moves: batch.moves, Automatic: isAutomatic}, func(spanCount int) {
 			progress.report("moving ranges", min(doneCount+spanCount, len(targets)-1), len(targets))
 		}); err != nil {
 			return err
@@ -113,15 +123,15 @@ func (c *Client) MoveRanges(ctx context.Context, targets []rangemap.Range, progr
 	}
 }
 
-// moveWave collects the moves that are begun together.
-type moveWave struct {
+// moveBatch collects the moves that are begun together.
+type moveBatch struct {
 	moves []*storepb.Move
 	// open has the move that still takes spans, by source and destination.
 	open map[[2]uint32]*storepb.Move
 }
 
-// add adds the parts of target that another group owns, if the wave has capacity, and reports whether there are any.
-func (w *moveWave) add(view *feed.View, target rangemap.Range) (isPending bool) {
+// add adds the parts of target that another group owns, if the batch has capacity, and reports whether there are any.
+func (w *moveBatch) add(view *feed.View, target rangemap.Range) (isPending bool) {
 	for current := range view.Ranges.Clip(target.Start, target.End) {
 		if current.GroupID == target.GroupID {
 			continue
@@ -129,7 +139,7 @@ func (w *moveWave) add(view *feed.View, target rangemap.Range) (isPending bool) 
 		isPending = true
 		pair := [2]uint32{current.GroupID, target.GroupID}
 		if move := w.open[pair]; move == nil || len(move.Spans) == maxSpansPerMove {
-			if len(w.moves) == maxMovesPerWave {
+			if len(w.moves) == maxMovesPerBatch {
 				continue
 			}
 			if w.open == nil {
@@ -144,10 +154,10 @@ func (w *moveWave) add(view *feed.View, target rangemap.Range) (isPending bool) 
 }
 
 // runMoves begins moves and waits until each has been switched or cancelled, and has ended.
-func (c *Client) runMoves(ctx context.Context, moves []*storepb.Move, reportEnded func(spanCount int)) error {
+func (c *Client) runMoves(ctx context.Context, command *metapb.BeginMovesCommand, reportEnded func(spanCount int)) error {
 	var moveIDs []uint64
 	err := callMeta(ctx, func(ctx context.Context) (err error) {
-		moveIDs, err = c.meta.BeginMoves(ctx, moves)
+		moveIDs, err = c.meta.BeginMoves(ctx, command)
 		return err
 	})
 	if err != nil {
@@ -157,7 +167,7 @@ func (c *Client) runMoves(ctx context.Context, moves []*storepb.Move, reportEnde
 		endedCount := 0
 		for i, moveID := range moveIDs {
 			if moveID != 0 && !isActive(moveID) {
-				endedCount += len(moves[i].Spans)
+				endedCount += len(command.Moves[i].Spans)
 			}
 		}
 		reportEnded(endedCount)
@@ -175,6 +185,7 @@ func (c *Client) listMoves(ctx context.Context) (activeIDs []uint64, err error) 
 
 // waitForMoves returns once all of moveIDs have ended. It calls observe after each poll.
 func (c *Client) waitForMoves(ctx context.Context, moveIDs []uint64, observe func(isActive func(moveID uint64) bool)) error {
+	var stall stallDetector
 	for range wait.Tick(ctx, pollInterval) {
 		activeIDs, err := c.listMoves(ctx)
 		if err != nil {
@@ -188,8 +199,27 @@ func (c *Client) waitForMoves(ctx context.Context, moveIDs []uint64, observe fun
 		if !slices.ContainsFunc(moveIDs, isActive) {
 			return nil
 		}
+		// The end of an earlier move is progress too, since moves queue for their stores.
+		remainingCount, _ := slices.BinarySearch(activeIDs, slices.Max(moveIDs)+1)
+		if stall.isStalled(fmt.Sprint(remainingCount)) {
+			return fmt.Errorf("none of %d moves has ended for %s; see 'ordex admin status' and the log of the meta leader", remainingCount, stallTimeout)
+		}
 	}
 	return context.Cause(ctx)
+}
+
+// stallDetector follows the state of something that a command waits for.
+type stallDetector struct {
+	state      string
+	changeTime time.Time
+}
+
+// isStalled reports whether state, which is not empty, has been the same for stallTimeout.
+func (d *stallDetector) isStalled(state string) bool {
+	if state != d.state {
+		d.state, d.changeTime = state, time.Now()
+	}
+	return time.Since(d.changeTime) > stallTimeout
 }
 
 // Merge merges neighboring ranges until each index of a table has at most count.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/version"
 )
 
 // expiryWarningPeriod is how long before its end a certificate is reported.
@@ -31,7 +32,9 @@ func (c *Client) GetNodeReport(ctx context.Context) (*NodeReport, error) {
 func (c *Client) UpgradeCluster(ctx context.Context) (uint32, error) {
 	ctx, cancel := context.WithTimeout(ctx, metaTimeout)
 	defer cancel()
-	return c.meta.UpgradeCluster(ctx)
+	active, err := c.meta.UpgradeCluster(ctx)
+	c.node.RaiseClusterVersion(version.Cluster(active))
+	return active, err
 }
 
 // WriteWarnings names the certificates that are about to expire, and an unfinished upgrade.

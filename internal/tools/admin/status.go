@@ -1,11 +1,15 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
+	"time"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/replication"
 )
 
 // Status describes a cluster. Its JSON form is the output of `ordex admin status --json`.
@@ -28,8 +32,10 @@ type Status struct {
 	NonEmptyRangeCount   uint64 `json:"non_empty_range_count"`
 	UnmeasuredRangeCount uint64 `json:"unmeasured_range_count"`
 	// IsBalanced is true once all groups are healthy, and no replica or range is about to move.
-	IsBalanced      bool   `json:"balanced"`
-	ActiveMoveCount uint64 `json:"active_move_count"`
+	IsBalanced bool `json:"balanced"`
+	// Balancing is nil while no data is to be copied.
+	Balancing       *BalancingStatus `json:"balancing,omitempty"`
+	ActiveMoveCount uint64           `json:"active_move_count"`
 	// CompletedMoveCount counts the moves that changed an owner. One move may carry several ranges.
 	CompletedMoveCount     uint64 `json:"completed_move_count"`
 	TransactionRecordCount uint64 `json:"transaction_record_count"`
@@ -42,9 +48,30 @@ type Status struct {
 	Tables      []TableStatus  `json:"tables"`
 	// Jobs has the open bulk jobs, and the latest that have ended.
 	Jobs        []JobStatus  `json:"jobs"`
+	Slots       []SlotStatus `json:"slots"`
 	BrokenLinks []BrokenLink `json:"broken_links"`
 	// Warnings describes each condition that needs an operator's attention.
 	Warnings []string `json:"warnings"`
+}
+
+// BalancingStatus is the progress of the moves of ranges and replicas since they began, or since meta's last election.
+// It counts logical bytes, once for each receiving store.
+type BalancingStatus struct {
+	CopiedBytes    uint64 `json:"copied_bytes"`
+	RemainingBytes uint64 `json:"remaining_bytes"`
+	// RemainingSeconds extrapolates the rate so far, and is 0 until something is copied.
+	RemainingSeconds float64 `json:"remaining_seconds,omitempty"`
+}
+
+func newBalancingStatus(progress *metapb.BalancingProgress) *BalancingStatus {
+	if progress == nil {
+		return nil
+	}
+	status := &BalancingStatus{CopiedBytes: progress.CopiedBytes, RemainingBytes: progress.RemainingBytes}
+	if progress.CopiedBytes > 0 {
+		status.RemainingSeconds = math.Ceil(time.Duration(progress.ElapsedNanoseconds).Seconds() * float64(progress.RemainingBytes) / float64(progress.CopiedBytes))
+	}
+	return status
 }
 
 // BrokenLink names two running nodes, of which the first cannot connect to the second.
@@ -76,6 +103,9 @@ type StoreStatus struct {
 	// LatencySeconds is the round trip time to the nearest store that shares a group.
 	LatencySeconds float64 `json:"latency_seconds"`
 	IsSlow         bool    `json:"slow"`
+	// CPUUtilization is a fraction of the store's cores. It and ReadKeysPerSecond are means over some seconds.
+	CPUUtilization    float64 `json:"cpu_utilization"`
+	ReadKeysPerSecond float64 `json:"read_keys_per_second"`
 }
 
 // GroupStatus describes a group.
@@ -88,6 +118,8 @@ type GroupStatus struct {
 	// LeaderStoreID is 0 if the group is unavailable.
 	LeaderStoreID   uint32 `json:"leader_store_id"`
 	UnderReplicated bool   `json:"under_replicated"`
+	// IsDraining is true if the group gives its ranges away, and is then removed.
+	IsDraining bool `json:"draining"`
 	// IsInSingleZone is true if one zone has a majority of the replicas.
 	IsInSingleZone bool   `json:"single_zone"`
 	Problem        string `json:"problem,omitempty"`
@@ -105,20 +137,41 @@ type TableStatus struct {
 	LogicalBytes uint64 `json:"logical_bytes"`
 }
 
+func (c *Client) getClusterStatus(ctx context.Context) (*metapb.ClusterStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, metaTimeout)
+	defer cancel()
+	return c.meta.GetClusterStatus(ctx)
+}
+
+// explainMetaError replaces cause by an error that names the members that meta needs, if it lacks any.
+func (c *Client) explainMetaError(ctx context.Context, cause error) error {
+	survey, err := replication.NewCoordinator(c.node).SurveyMeta(ctx, c.node.Config().MetaAddresses)
+	if err != nil {
+		return cause
+	}
+	return cmp.Or(survey.CheckAvailability(), cause)
+}
+
 // GetStatus returns the meta leader's view of the cluster.
 func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
-	var report *metapb.ClusterStatus
-	if err := callMeta(ctx, func(ctx context.Context) (err error) {
-		report, err = c.meta.GetClusterStatus(ctx)
-		return err
-	}); err != nil {
-		return nil, err
+	report, err := c.getClusterStatus(ctx)
+	if err != nil {
+		return nil, c.explainMetaError(ctx, err)
 	}
 	jobs, err := c.listJobs(ctx)
 	if err != nil {
 		return nil, err
 	}
+	slots, err := c.listSlots(ctx)
+	if err != nil {
+		return nil, err
+	}
 	status := newStatus(report)
+	if report.Recovery != nil {
+		status.addWarning("a recovery is unfinished, with %d closed groups and %d unavailable tables: run 'ordex admin recover'",
+			len(report.Recovery.Survivors), report.Recovery.UnverifiedTableCount)
+	}
+	status.addSlots(slots)
 	status.Jobs = jobs
 	return status, nil
 }
@@ -130,7 +183,7 @@ func newStatus(report *metapb.ClusterStatus) *Status {
 		ActiveMoveCount: report.ActiveMoveCount, CompletedMoveCount: report.CompletedMoveCount,
 		TransactionRecordCount: report.TransactionRecordCount, DroppedIndexCount: report.DroppedIndexCount,
 		Stores: []StoreStatus{}, Groups: []GroupStatus{}, Tables: []TableStatus{},
-		BrokenLinks: []BrokenLink{}, Warnings: []string{}, IsBalanced: report.IsBalanced,
+		BrokenLinks: []BrokenLink{}, Warnings: []string{}, IsBalanced: report.IsBalanced, Balancing: newBalancingStatus(report.Balancing),
 	}
 	for _, member := range report.Members {
 		status.MetaMembers = append(status.MetaMembers, MemberStatus{Address: member.Address, State: member.State})
@@ -186,6 +239,7 @@ func (s *Status) addStore(report *metapb.StoreStatus) {
 	s.Stores = append(s.Stores, StoreStatus{
 		ID: store.Id, Address: store.Address, Zone: store.Zone, State: state,
 		DiskCapacityBytes: report.DiskCapacityBytes, DiskAvailableBytes: report.DiskAvailableBytes,
+		CPUUtilization: report.CpuUtilization, ReadKeysPerSecond: report.ReadKeysPerSecond,
 	})
 }
 
@@ -195,7 +249,7 @@ func (s *Status) addGroup(report *metapb.GroupStatus) {
 	s.Groups = append(s.Groups, GroupStatus{
 		ID: record.Id, Epoch: record.Epoch, StoreIDs: record.StoreIds, TargetStoreIDs: record.TargetStoreIds,
 		LeaderStoreID: report.LeaderStoreId, UnderReplicated: report.UnderReplicated, Problem: report.Problem,
-		RangeCount: report.RangeCount, DataBytes: report.SizeBytes,
+		RangeCount: report.RangeCount, DataBytes: report.SizeBytes, IsDraining: record.IsDraining,
 	})
 	s.GroupCount++
 	s.RangeCount += report.RangeCount

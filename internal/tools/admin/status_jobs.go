@@ -30,12 +30,14 @@ type JobStatus struct {
 	Error             string `json:"error,omitempty"`
 }
 
+func (c *Client) listJobRecords(ctx context.Context) ([]*metapb.Job, error) {
+	ctx, cancel := context.WithTimeout(ctx, metaTimeout)
+	defer cancel()
+	return c.meta.ListJobs(ctx)
+}
+
 func (c *Client) listJobs(ctx context.Context) ([]JobStatus, error) {
-	var jobs []*metapb.Job
-	err := callMeta(ctx, func(ctx context.Context) (err error) {
-		jobs, err = c.meta.ListJobs(ctx)
-		return err
-	})
+	jobs, err := c.listJobRecords(ctx)
 	statuses := []JobStatus{}
 	for _, job := range jobs {
 		statuses = append(statuses, JobStatus{

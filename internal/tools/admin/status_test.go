@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -40,4 +41,14 @@ func TestStatusWarnsOfZones(t *testing.T) {
 	assert.Equal(t, []string{"groups without zone redundancy, which stop if one zone fails: 1"}, status.Warnings)
 	assert.Equal(t, []string{`store 3 is alone in zone "bb", one of 4 zones; check its --zone`},
 		newStatus(newReport("a", "b", "bb", "a", "b", "c", "c")).Warnings)
+}
+
+func TestStatusShowsProgressAndLoad(t *testing.T) {
+	report := newReport("a", "b", "c")
+	report.Balancing = &metapb.BalancingProgress{CopiedBytes: 1 << 30, RemainingBytes: 3 << 30, ElapsedNanoseconds: int64(30 * time.Second)}
+	report.Stores[0].CpuUtilization, report.Stores[0].ReadKeysPerSecond = 0.42, 12345
+	var text strings.Builder
+	assert.NoError(t, newStatus(report).WriteText(&text, false))
+	assert.Contains(t, text.String(), "1.0 GiB of 4.0 GiB, about 1m30s left")
+	assert.Regexp(t, `42% +12345\n`, text.String())
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"text/tabwriter"
+	"time"
 
 	"github.com/dustin/go-humanize"
 )
@@ -20,6 +21,9 @@ func (s *Status) WriteText(output io.Writer, showAllGroups bool) error {
 	fmt.Fprintf(w, "Ranges\t%d (%d moves active, %d completed)\n", s.RangeCount, s.ActiveMoveCount, s.CompletedMoveCount)
 	fmt.Fprintf(w, "Non-empty\t%d ranges (%d not yet measured)\n", s.NonEmptyRangeCount, s.UnmeasuredRangeCount)
 	fmt.Fprintf(w, "Balancing\t%s\n", s.describeBalancing())
+	if s.Balancing != nil {
+		fmt.Fprintf(w, "Copied\t%s\n", s.Balancing)
+	}
 	fmt.Fprintf(w, "Timestamp\t%d (GC watermark %d, %d transaction records)\n", s.Timestamp, s.GCWatermark, s.TransactionRecordCount)
 	for _, warning := range s.Warnings {
 		fmt.Fprintf(w, "Warning\t%s\n", warning)
@@ -29,13 +33,14 @@ func (s *Status) WriteText(output io.Writer, showAllGroups bool) error {
 	for _, member := range s.MetaMembers {
 		fmt.Fprintf(w, "%s\t%s\n", member.Address, member.State)
 	}
-	fmt.Fprint(w, "\nSTORE\tADDRESS\tZONE\tSTATE\tREPLICAS\tLEADERS\tDATA\tDISK FREE\n")
+	fmt.Fprint(w, "\nSTORE\tADDRESS\tZONE\tSTATE\tREPLICAS\tLEADERS\tDATA\tDISK FREE\tCPU\tKEYS READ/S\n")
 	for _, store := range s.Stores {
-		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%d\t%d\t%s\t%s\n", store.ID, store.Address, store.Zone, store.State,
-			store.ReplicaCount, store.LeaderCount, humanize.IBytes(store.DataBytes), humanize.IBytes(store.DiskAvailableBytes))
+		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%.0f%%\t%.0f\n", store.ID, store.Address, store.Zone, store.State,
+			store.ReplicaCount, store.LeaderCount, humanize.IBytes(store.DataBytes), humanize.IBytes(store.DiskAvailableBytes),
+			100*store.CPUUtilization, store.ReadKeysPerSecond)
 	}
 	groups := slices.DeleteFunc(slices.Clone(s.Groups), func(group GroupStatus) bool {
-		return !showAllGroups && !group.UnderReplicated && len(group.TargetStoreIDs) == 0
+		return !showAllGroups && !group.UnderReplicated && !group.IsDraining && len(group.TargetStoreIDs) == 0
 	})
 	if len(groups) > 0 {
 		fmt.Fprint(w, "\nGROUP\tEPOCH\tSTORES\tLEADER\tRANGES\tDATA\tSTATE\n")
@@ -51,6 +56,7 @@ func (s *Status) WriteText(output io.Writer, showAllGroups bool) error {
 		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%s\n", table.Name, table.IndexCount, table.RangeCount, table.GroupCount, humanize.IBytes(table.LogicalBytes))
 	}
 	s.writeJobs(w)
+	s.writeSlots(w)
 	return w.Flush()
 }
 
@@ -64,6 +70,8 @@ func (g GroupStatus) describeState() string {
 		return "under-replicated: " + g.Problem
 	case g.UnderReplicated:
 		return "under-replicated"
+	case g.IsDraining:
+		return "draining"
 	case g.IsInSingleZone:
 		return "no zone redundancy"
 	default:
@@ -80,4 +88,12 @@ func (s *Status) describeBalancing() string {
 	default:
 		return "in progress"
 	}
+}
+
+func (b *BalancingStatus) String() string {
+	text := fmt.Sprintf("%s of %s", humanize.IBytes(b.CopiedBytes), humanize.IBytes(b.CopiedBytes+b.RemainingBytes))
+	if b.RemainingSeconds == 0 {
+		return text
+	}
+	return fmt.Sprintf("%s, about %s left", text, time.Duration(b.RemainingSeconds)*time.Second)
 }

@@ -20,6 +20,7 @@ import (
 	archive "ordex.invalid/ordex.git/internal/api/backup"
 	"ordex.invalid/ordex.git/internal/base/objectstore"
 	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 )
 
@@ -48,17 +49,23 @@ func Write(ctx context.Context, options Options) (Result, error) {
 	if err := archive.Initialize(ctx, options.Location); err != nil {
 		return Result{}, err
 	}
-	return runJob(ctx, options, "backup")
+	return runJob(ctx, options, "backup", "ordex_backup")
 }
 
 // Selection says what to restore. The zero value is all tables of the latest backup.
 type Selection struct {
 	BackupName, TableName, NewTableName string
+	// Time is a timestamptz. It selects a state of the continuous backup, in place of BackupName.
+	Time string
 }
 
 // Restore creates the tables of a backup.
 func Restore(ctx context.Context, options Options, selection Selection) (Result, error) {
-	result, err := runJob(ctx, options, "restore", selection.BackupName, selection.TableName, selection.NewTableName)
+	procedureName, state := "ordex_restore", selection.BackupName
+	if selection.Time != "" {
+		procedureName, state = "ordex_restore_at", selection.Time
+	}
+	result, err := runJob(ctx, options, "restore", procedureName, state, selection.TableName, selection.NewTableName)
 	for _, key := range result.omittedKeys {
 		// With the key, a copy would block or follow the deletions of its parent.
 		reason := "the table has a new name"
@@ -82,6 +89,8 @@ func addForeignKey(ctx context.Context, dsn string, key archive.ForeignKey) erro
 	if !key.IsNotValid {
 		statements = []string{statements[0] + " NOT VALID", prefix + " VALIDATE CONSTRAINT " + name}
 	}
+	// Only dump mode accepts every key of an earlier release.
+	statements = append([]string{"SET " + catalog.DumpModeSetting + " = on"}, statements...)
 	connection, err := sqlclient.Connect(ctx, dsn)
 	if err == nil {
 		defer connection.Close(ctx)
@@ -97,13 +106,19 @@ func addForeignKey(ctx context.Context, dsn string, key archive.ForeignKey) erro
 	return nil
 }
 
-func runJob(ctx context.Context, options Options, kind string, arguments ...string) (result Result, err error) {
-	if objectstore.IsURL(options.Location) {
-		// A URL with a password must not reach the gateway's logs.
-		_, err = objectstore.OpenLocation(options.Location)
-	} else {
-		options.Location, err = filepath.Abs(options.Location)
+// normalizeLocation gives the usual spellings of a location one form, which names its continuous backup.
+func normalizeLocation(location string) (string, error) {
+	if !objectstore.IsURL(location) {
+		return filepath.Abs(location)
 	}
+	// A URL with a password must not reach the gateway's logs.
+	_, err := objectstore.OpenLocation(location)
+	return strings.TrimRight(location, "/"), err
+}
+
+// runJob calls a procedure, and reports the progress of its jobs of kind.
+func runJob(ctx context.Context, options Options, kind, procedureName string, arguments ...string) (result Result, err error) {
+	options.Location, err = normalizeLocation(options.Location)
 	if err != nil {
 		return result, err
 	}
@@ -135,7 +150,7 @@ func runJob(ctx context.Context, options Options, kind string, arguments ...stri
 	for _, argument := range arguments {
 		literals = append(literals, sqlclient.QuoteText(argument))
 	}
-	results, err := connection.Exec(ctx, "CALL ordex_"+kind+"("+strings.Join(literals, ", ")+")").ReadAll()
+	results, err := connection.Exec(ctx, "CALL "+procedureName+"("+strings.Join(literals, ", ")+")").ReadAll()
 	stopReports()
 	reporting.Wait()
 	if ctx.Err() != nil && connection.IsClosed() {
@@ -149,8 +164,11 @@ func runJob(ctx context.Context, options Options, kind string, arguments ...stri
 		options.OnProgress(stepCount, stepCount)
 	}
 	row := results[0].Rows[0]
-	result = Result{Name: string(row[0]), TableCount: parseCount(row[1]), ByteCount: parseCount(row[2]), Warnings: warnings}
-	if kind == "restore" {
+	result = Result{Name: string(row[0]), Warnings: warnings}
+	if len(row) > 1 {
+		result.TableCount, result.ByteCount = parseCount(row[1]), parseCount(row[2])
+	}
+	if len(row) > 3 {
 		err = json.Unmarshal(row[3], &result.omittedKeys)
 	}
 	return result, err

@@ -66,11 +66,11 @@ func TestBackupAndRestore(t *testing.T) {
 	_, err = Restore(t.Context(), targetOptions, Selection{})
 	require.Equal(t, "42P07", sqltest.GetCode(err))
 
-	_, err = Restore(t.Context(), sourceOptions, Selection{first.Name, "orders", "old_orders"})
+	_, err = Restore(t.Context(), sourceOptions, Selection{BackupName: first.Name, TableName: "orders", NewTableName: "old_orders"})
 	require.NoError(t, err)
 	require.True(t, expectedFirst == source.MustRun("SELECT * FROM old_orders ORDER BY id"), "the rows of the first backup differ")
 
-	alone, err := Restore(t.Context(), sourceOptions, Selection{first.Name, "unused", "old_unused"})
+	alone, err := Restore(t.Context(), sourceOptions, Selection{BackupName: first.Name, TableName: "unused", NewTableName: "old_unused"})
 	require.NoError(t, err)
 	require.Len(t, alone.Warnings, 1)
 	require.Contains(t, alone.Warnings[0], `foreign key "unused_id_fkey" was not restored`)

@@ -23,9 +23,14 @@ import (
 	"ordex.invalid/ordex.git/internal/base/certs"
 	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/tools/cluster/network"
 )
 
-const certificateValidity = 10 * 365 * 24 * time.Hour
+const (
+	certificateValidity = 10 * 365 * 24 * time.Hour
+	// maxZoneRoundTrip leaves elections time to finish.
+	maxZoneRoundTrip = 200 * time.Millisecond
+)
 
 // Options configures a local cluster.
 type Options struct {
@@ -41,6 +46,8 @@ type Options struct {
 	TLS bool
 	// CoreCount is the number of cores that the processes share. The default is all.
 	CoreCount int
+	// ZoneRoundTrip is added to each round trip between nodes of different zones.
+	ZoneRoundTrip time.Duration
 	// Flags are appended to the command of each process of a role, and override the defaults.
 	Flags map[Role][]string
 	// GetProcessFlags, if set, returns more flags for one process.
@@ -61,8 +68,13 @@ type Cluster struct {
 	// DataDirectory is absolute.
 	DataDirectory string
 
-	lockFile *os.File
-	ports    Ports
+	options   Options
+	layout    layout
+	lockFile  *os.File
+	ports     Ports
+	zoneLinks network.Network
+	// storesMutex lets GetProcesses run beside AddStores.
+	storesMutex sync.Mutex
 }
 
 // Start starts every process, waits until all are ready, and writes cluster.json.
@@ -88,6 +100,8 @@ func (o *Options) normalize() error {
 		return errors.New("the data directory must be set")
 	case o.StoreCount != 0 && o.StoreCount < zoneCount:
 		return fmt.Errorf("the store count is %d, but three replicas need at least %d stores", o.StoreCount, zoneCount)
+	case o.ZoneRoundTrip < 0 || o.ZoneRoundTrip > maxZoneRoundTrip:
+		return fmt.Errorf("the round trip between zones is %s; expected 0 to %s", o.ZoneRoundTrip, maxZoneRoundTrip)
 	case o.MetaCount < 0 || o.GatewayCount < 0:
 		return fmt.Errorf("the meta count (%d) and the gateway count (%d) must not be negative", o.MetaCount, o.GatewayCount)
 	}
@@ -134,9 +148,15 @@ func (c *Cluster) start(ctx context.Context, options Options) error {
 	if err := c.configureTLS(options.TLS); err != nil {
 		return err
 	}
+	c.options, c.layout = options, layout
 	c.Metas = c.createProcesses(RoleMeta, layout, options)
 	c.Stores = c.createProcesses(RoleStore, layout, options)
 	c.Gateways = c.createProcesses(RoleGateway, layout, options)
+	if options.ZoneRoundTrip > 0 {
+		if err := c.delayZones(options.ZoneRoundTrip); err != nil {
+			return err
+		}
+	}
 	for _, gateway := range c.Gateways {
 		c.DSNs = append(c.DSNs, FormatDSN(gateway.Address, password, c.ClientConfig.CertsDirectory))
 	}
@@ -186,6 +206,26 @@ func (c *Cluster) StartProcesses(ctx context.Context) error {
 	return c.WaitUntilReady(ctx, c.GetProcesses()...)
 }
 
+// AddStores starts count more stores, and waits until they are ready. The cluster must have no ZoneRoundTrip.
+func (c *Cluster) AddStores(ctx context.Context, count int) ([]*Process, error) {
+	previousCount := len(c.layout.Endpoints[RoleStore])
+	extension := layout{Endpoints: map[Role][]endpoints{RoleStore: make([]endpoints, count)}}
+	if err := extension.reserveAddresses(0, &c.ports); err != nil {
+		return nil, err
+	}
+	c.layout.Endpoints[RoleStore] = append(c.layout.Endpoints[RoleStore], extension.Endpoints[RoleStore]...)
+	added := c.createProcesses(RoleStore, c.layout, c.options)[previousCount:]
+	c.storesMutex.Lock()
+	c.Stores = append(c.Stores, added...)
+	c.storesMutex.Unlock()
+	for _, store := range added {
+		if err := store.Start(); err != nil {
+			return nil, err
+		}
+	}
+	return added, errors.Join(writeJSONFile(filepath.Join(c.DataDirectory, layoutFileName), c.layout), c.WaitUntilReady(ctx, added...), c.writeManifest())
+}
+
 // WaitUntilReady waits until the readiness endpoint of each given process succeeds, or it
 // has exited as a removed store. It fails as soon as any process of the cluster has crashed.
 func (c *Cluster) WaitUntilReady(ctx context.Context, processes ...*Process) error {
@@ -212,6 +252,8 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, processes ...*Process) err
 
 // GetProcesses returns the meta members, the stores and the gateways, in that order.
 func (c *Cluster) GetProcesses() []*Process {
+	c.storesMutex.Lock()
+	defer c.storesMutex.Unlock()
 	return slices.Concat(c.Metas, c.Stores, c.Gateways)
 }
 
@@ -248,6 +290,7 @@ func (c *Cluster) Stop() {
 func (c *Cluster) Kill() {
 	c.KillProcesses()
 	c.removeManifest()
+	c.zoneLinks.Close()
 	c.ports.Release()
 	if c.lockFile != nil {
 		_ = c.lockFile.Close()

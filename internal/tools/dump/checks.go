@@ -2,6 +2,7 @@ package dump
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -46,8 +47,8 @@ func listMutableChecks(ctx context.Context, connection *pgx.Conn) (checks []muta
 		checks, err = pgx.CollectRows(rows, pgx.RowToStructByPos[mutableCheck])
 		return err
 	})
-	if sqlclient.GetSQLState(err) == pgerrcode.UndefinedFunction { // The gateway is of an earlier release.
-		return nil, nil
+	if sqlclient.GetSQLState(err) == pgerrcode.UndefinedFunction {
+		return nil, errors.New("the gateway is of release 0.2 or earlier: use the binary of the cluster")
 	}
 	return checks, err
 }
@@ -83,7 +84,7 @@ func isCheckFailure(err error) bool {
 }
 
 // isUnboundCheck reports whether err, the result of node, comes from a CHECK that casts to an enum of which its table has no
-// column. d01c3c0 could drop the last such column, and then refused all writes to the table. A comment on the
+// column. Release 0.2 could drop the last such column, and then refused all writes to the table. A comment on the
 // constraint fails with the same code as its addition.
 func isUnboundCheck(node *pg.Node, err error) bool {
 	commands := node.GetAlterTableStmt().GetCmds()

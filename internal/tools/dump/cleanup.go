@@ -28,6 +28,8 @@ func getCreatedObject(node *pg.Node) (command string, object objectName) {
 		return "TABLE", nameRelation(node.GetCreateStmt().Relation)
 	case node.GetViewStmt() != nil:
 		return "VIEW", nameRelation(node.GetViewStmt().View)
+	case node.GetCreateTableAsStmt().GetObjtype() == pg.ObjectType_OBJECT_MATVIEW:
+		return "MATERIALIZED VIEW", nameRelation(node.GetCreateTableAsStmt().Into.Rel)
 	case node.GetCreateSeqStmt() != nil:
 		return "SEQUENCE", nameRelation(node.GetCreateSeqStmt().Sequence)
 	case node.GetCreateEnumStmt() != nil:

@@ -31,6 +31,6 @@ func (r *restorer) formatRevocation(node *pg.Node) string {
 	if created.kind != relationKind || len(r.defaultGrantees) == 0 {
 		return ""
 	}
-	target := strings.Replace(command, "VIEW", "TABLE", 1) + " " + pgx.Identifier{created.schema, created.name}.Sanitize()
+	target := strings.Replace(strings.TrimPrefix(command, "MATERIALIZED "), "VIEW", "TABLE", 1) + " " + pgx.Identifier{created.schema, created.name}.Sanitize()
 	return "REVOKE ALL ON " + target + " FROM " + strings.Join(r.defaultGrantees, ", ")
 }

@@ -3,8 +3,8 @@
 // A dump is an SQL script that psql can also run, on Ordex or on PostgreSQL. Its first line has the
 // format version. Roles, schemas and types follow, and then each table with its definition, its rows in
 // COPY's text format and its other indexes. Then come the constraints that need all rows, the other
-// objects, the values of the sequences, the database's settings and the validation of constraints. The last line
-// has the number of rows, so that a truncated file is never taken for a complete one.
+// objects, the values of the sequences, the database's settings, the refreshes of materialized views and the validation of
+// constraints. The last line has the number of rows, so that a truncated file is never taken for a complete one.
 package dump
 
 import (
@@ -111,7 +111,7 @@ func Write(ctx context.Context, dsn string, destination io.Writer) (rowCount int
 	if err := writeStatements(ctx, connection, output, finalConstraintsQuery); err != nil {
 		return 0, fmt.Errorf("dump constraints: %w", err)
 	}
-	if err := writeFinalObjects(ctx, connection, output); err != nil {
+	if err := writeStatements(ctx, connection, output, laterStatementsQuery, false); err != nil {
 		return 0, fmt.Errorf("dump objects: %w", err)
 	}
 	if err := writeSequenceValues(ctx, connection, output); err != nil {
@@ -119,7 +119,10 @@ func Write(ctx context.Context, dsn string, destination io.Writer) (rowCount int
 	}
 	writeDatabaseSettings(output, settings)
 	fmt.Fprint(output, resetDumpMode, ";\n")
-	// These come last, since the clock can make one fail, and psql may then stop.
+	// These come last, since the rows or the clock can make one fail, and psql may then stop.
+	if err := writeStatements(ctx, connection, output, laterStatementsQuery, true); err != nil {
+		return 0, fmt.Errorf("dump materialized views: %w", err)
+	}
 	for _, check := range checks {
 		if err := check.writeValidation(ctx, connection, output, setTimeZone); err != nil {
 			return 0, fmt.Errorf("evaluate constraint %s of table %s: %w", check.Name, check.TableName, err)
@@ -187,6 +190,9 @@ func (w rowWriter) Write(row []byte) (int, error) {
 	}
 	return w.output.Write(row)
 }
+
+// laterStatementsQuery gives the statements after the tables: each REFRESH if $1 is true, and otherwise the others.
+const laterStatementsQuery = "SELECT statement FROM pg_catalog.ordex_dump_statements WHERE is_after_tables AND starts_with(statement, '" + catalog.RefreshPrefix + "') = $1"
 
 // finalConstraintsQuery gives the foreign keys and the NOT VALID constraints, which must follow all rows.
 const finalConstraintsQuery = `SELECT 'ALTER TABLE ' || conrelid::regclass::text || ' ADD CONSTRAINT ' || quote_ident(conname) || ' ' || pg_get_constraintdef(oid)

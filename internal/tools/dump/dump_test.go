@@ -83,17 +83,19 @@ func TestDumpAndRestore(t *testing.T) {
 	t.Run("into PostgreSQL", func(t *testing.T) { verifyRestore(t, clustertest.StartPostgres(t, "timezone=UTC").DSN) })
 }
 
-func TestRestoreKeepsHashBuckets(t *testing.T) {
+func TestRestoreKeepsHashBucketsAndEscrowColumns(t *testing.T) {
 	dsn := sqltest.StartCluster(t).DSNs[0]
 	client := sqltest.Connect(t, dsn)
 	client.MustRun(`CREATE TABLE keyed (id int PRIMARY KEY WITH (hash_buckets = 2), code int UNIQUE WITH (hash_buckets = 3));
 		CREATE INDEX ON keyed (code, id) WITH (hash_buckets = 4);
 		CREATE TABLE keyless (id int) WITH (hash_buckets = 5);
+		ALTER TABLE keyless ALTER id SET (escrow = true);
 		INSERT INTO keyed VALUES (1, 2), (3, 4)`)
 	var first, second strings.Builder
 	_, err := Write(t.Context(), dsn, &first)
 	require.NoError(t, err)
 	require.Equal(t, 4, strings.Count(first.String(), "hash_buckets"))
+	require.Contains(t, first.String(), "SET (escrow = true)")
 	client.MustRun("DROP TABLE keyed, keyless")
 	_, err = Restore(t.Context(), dsn, strings.NewReader(first.String()), 2)
 	require.NoError(t, err)

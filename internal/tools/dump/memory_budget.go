@@ -7,9 +7,9 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-// raiseMemoryBudget overrides a smaller default of the database or the role, which may not hold a row.
+// raiseMemoryBudget overrides a budget that may not hold the largest row of a dump, which has 32 MiB.
 func raiseMemoryBudget(ctx context.Context, connection *pgconn.PgConn) error {
-	const setting, minBudget, minBudgetBytes = "ordex.query_memory_budget", "16MB", 16 * humanize.MByte
+	const setting, minBudget, minBudgetBytes = "ordex.query_memory_budget", "64MB", 64 * humanize.MByte
 	result := connection.ExecParams(ctx, "SELECT current_setting('"+setting+"', true)", nil, nil, nil, nil).Read()
 	if result.Err != nil || len(result.Rows[0][0]) == 0 { // PostgreSQL lacks the setting.
 		return result.Err

@@ -52,6 +52,8 @@ type restorer struct {
 	// propertyStatements, for roles and schemas, and databaseStatements run last and in one transaction, so that a failed
 	// restore changes no setting.
 	propertyStatements, databaseStatements []string
+	// refreshStatements follow those, since the owner of a materialized view may need a membership.
+	refreshStatements []string
 }
 
 // Restore creates and fills the tables of a dump over connectionCount connections, and returns the number
@@ -70,11 +72,11 @@ func Restore(ctx context.Context, dsn string, source io.Reader, connectionCount 
 			return 0, err
 		}
 		defer connection.Close(ctx)
-		// A dump that has revised definitions says so.
+		// The dumps of releases 0.1 and 0.2 set neither, and have only legacy definitions.
 		if err := connection.Exec(ctx, setSearchPath+"; "+setDumpMode+"; "+catalog.FormatLegacyDefinitions(catalog.AllDefinitions)).Close(); err != nil {
 			return 0, err
 		}
-		if err := cmp.Or(keepClockLiterals(ctx, connection), raiseMemoryBudget(ctx, connection)); err != nil {
+		if err := raiseMemoryBudget(ctx, connection); err != nil {
 			return 0, err
 		}
 		r.connections <- connection
@@ -85,17 +87,17 @@ func Restore(ctx context.Context, dsn string, source io.Reader, connectionCount 
 	if err := r.runStatements(ctx); err != nil {
 		return 0, errors.Join(err, r.dropCreatedObjects(ctx, dsn))
 	}
+	r.refreshViews(ctx)
 	return r.rowCount.Load(), nil
 }
 
-// keepClockLiterals makes a time literal follow the clock and the zone in the definitions of connection, since only one that
-// did so is dumped unresolved. Gateways of d01c3c0 do so without the setting, and PostgreSQL accepts it without an effect.
-func keepClockLiterals(ctx context.Context, connection *pgconn.PgConn) error {
-	err := connection.Exec(ctx, "SET "+catalog.KeepClockLiteralsSetting+" = on").Close()
-	if sqlclient.GetSQLState(err) == pgerrcode.UndefinedObject {
-		return nil
+// refreshViews only warns of a failure. The dumped rows may be ones on which the query of a view has never succeeded.
+func (r *restorer) refreshViews(ctx context.Context) {
+	for _, statement := range r.refreshStatements {
+		if err := r.executeStatement(ctx, statement, nil); err != nil {
+			slog.Warn("a materialized view stays unpopulated", "statement", strings.TrimSpace(statement), "error", err)
+		}
 	}
-	return err
 }
 
 func (r *restorer) runStatements(ctx context.Context) error {
@@ -184,6 +186,8 @@ func (r *restorer) runStatement(ctx context.Context, statement string) error {
 		return r.executeOnAllConnections(ctx, statement)
 	case changed.kind != "":
 		r.propertyStatements = append(r.propertyStatements, statement)
+	case node.GetRefreshMatViewStmt() != nil:
+		r.refreshStatements = append(r.refreshStatements, statement)
 	case isValidation(node):
 		if err = r.executeStatement(ctx, statement, node); !isCheckFailure(err) {
 			return err
@@ -278,7 +282,7 @@ func (r *restorer) readBatch() (batch []byte, isEnd bool, err error) {
 		if string(line) == endOfDataLine {
 			return batch, true, nil
 		}
-		// COPY would skip this character. A gateway escapes it, but a row that was added by hand may lack the escape.
+		// A gateway of release 0.3 would skip this character.
 		if len(batch) == 0 && bytes.HasPrefix(line, []byte(copyformat.ByteOrderMark)) {
 			batch = append(batch, '\\')
 		}

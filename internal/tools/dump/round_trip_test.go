@@ -174,7 +174,7 @@ func TestViewWithUnresolvedLiteralIsLoadedByPostgres(t *testing.T) {
 	t.Parallel()
 	dsn := sqltest.StartCluster(t).DSNs[0]
 	client := sqltest.Connect(t, dsn)
-	// A dump of d01c3c0 has such views, and psql loads it without a setting.
+	// A dump of release 0.2 has such views, and psql loads it without a setting.
 	client.MustRun(`CREATE VIEW early AS SELECT 'é', 'early'::regclass::text AS own, 'late'::regclass::text AS later,
 			'missing'::regclass::text AS missing, cardinality('{late}'::regclass[]), pg_relation_size('missing'), 'state'::regtype::text;
 		CREATE VIEW late AS SELECT 1`)
@@ -197,13 +197,20 @@ func TestNamesInViewOfOtherSearchPathAreRestored(t *testing.T) {
 			count(*) FILTER (WHERE indrelid = ANY ('{orders,items}'::regclass[])) AS by_literal,
 			count(*) FILTER (WHERE indrelid = ANY (ARRAY['orders', 'items']::regclass[])) AS by_array,
 			count(*) FILTER (WHERE indrelid::regclass IN ('orders', 'items')) AS by_list,
+			count(*) FILTER (WHERE ARRAY[name] <@ '{orders,items}' AND name <> coalesce(nullif(name, name)::regclass, 'items')) AS by_context,
 			count(*) FILTER (WHERE name IN ('orders', 'items')) AS by_column FROM (SELECT indrelid, indrelid::regclass AS name FROM pg_index) indexes;
 		RESET search_path`)
-	const query, expected = "TABLE tenant.names", "t|tenant.orders_pkey|tenant.state[]|auditor|2|2|2|2"
+	const query, expected = "TABLE tenant.names", "t|tenant.orders_pkey|tenant.state[]|auditor|2|2|2|1|2"
 	postgresDSN := clustertest.StartPostgres(t).DSN
 	runPsql(t, postgresDSN, dumpAndRestore(t, dsn, "DROP SCHEMA tenant CASCADE; DROP TABLE orders; DROP ROLE auditor"))
 	sqltest.Connect(t, postgresDSN).Expect(query, expected)
 	client.Expect(query, expected)
+
+	// PostgreSQL refuses this comparison.
+	client.MustRun(`SET search_path = tenant; CREATE VIEW index_count AS SELECT count(*) FROM (SELECT indrelid::regclass AS name FROM pg_index) indexes
+		WHERE name = ANY ('{orders,items}'); RESET search_path`)
+	dumpAndRestore(t, dsn, "DROP SCHEMA tenant CASCADE; DROP TABLE orders; DROP ROLE auditor")
+	client.Expect("TABLE tenant.index_count", "2")
 }
 
 // The test is not parallel, since it replaces the default logger.
@@ -278,8 +285,10 @@ func TestDumpNamesViewThatCannotBeLoaded(t *testing.T) {
 	t.Parallel()
 	dsn := sqltest.StartCluster(t).DSNs[0]
 	client := sqltest.Connect(t, dsn)
-	client.MustRun(`CREATE TABLE orders (id int PRIMARY KEY, details json); CREATE VIEW failing AS SELECT 1 / 0 AS quotient;
-		CREATE VIEW counts AS SELECT a, b, count(*) FROM (orders CROSS JOIN generate_series(1, 2)) AS j (a, b) GROUP BY a`)
+	client.MustRun(`CREATE TABLE orders (id int PRIMARY KEY, details json); CREATE VIEW failing AS SELECT 1 / 0 AS quotient`)
+	const creation = "CREATE VIEW counts AS SELECT a, b, count(*) FROM (orders CROSS JOIN generate_series(1, 2)) AS j (a, b) GROUP BY a"
+	client.Expect(creation, "ERROR 0A000")
+	client.MustRun("SET ordex.dump_mode = on; " + creation) // An earlier release accepted it.
 	writeDump(t, dsn)
 	client.MustRun("ALTER TABLE orders ADD currency text")
 	_, err := Write(t.Context(), dsn, io.Discard)
@@ -295,7 +304,9 @@ func TestDumpNamesViewThatWouldReadAnotherRow(t *testing.T) {
 		ALTER TABLE orders ADD total int`)
 	writeDump(t, dsn)
 	for _, row := range []string{"orders", "orders.*"} {
-		client.MustRun("CREATE VIEW documents AS SELECT a FROM (orders JOIN notes ON to_jsonb(" + row + ") ? 'currency') joined (a); ALTER TABLE orders ADD currency text")
+		creation := "CREATE VIEW documents AS SELECT a FROM (orders JOIN notes ON to_jsonb(" + row + ") ? 'currency') joined (a)"
+		client.Expect(creation, "ERROR 0A000")
+		client.MustRun("SET LOCAL ordex.dump_mode = on; " + creation + "; ALTER TABLE orders ADD currency text")
 		_, err := Write(t.Context(), dsn, io.Discard)
 		require.ErrorContains(t, err, "view public.documents")
 		client.MustRun("DROP VIEW documents; ALTER TABLE orders DROP currency")

@@ -104,9 +104,9 @@ func TestLegacyLiteralWithoutZoneFollowsSessionAfterRestore(t *testing.T) {
 	t.Parallel()
 	dsn := sqltest.StartCluster(t).DSNs[0]
 	client := sqltest.Connect(t, dsn)
-	// The setting stores the constraint of events as d01c3c0 did.
+	// The setting stores the constraint of events as release 0.2 did.
 	client.MustRun(`ALTER DATABASE ordex SET TimeZone = 'America/New_York'; SET TimeZone = 'UTC';
-		CREATE TABLE resolved (at timestamptz CHECK (at >= '2020-01-01')); SET ordex.keep_clock_literals = on;
+		CREATE TABLE resolved (at timestamptz CHECK (at >= '2020-01-01')); SET ordex.dump_mode = on;
 		CREATE TABLE events (at timestamptz CHECK (at >= '2020-01-01')); INSERT INTO events VALUES ('2020-01-01 02:00')`)
 	dumpAndRestore(t, dsn, "DROP TABLE events, resolved")
 	client.Expect("UPDATE events SET at = at", "UPDATE 1")

@@ -70,7 +70,7 @@ func (h *Host) importShard(ctx context.Context, gateway process) error {
 	return nil
 }
 
-// NewVerifyJob checks the write logs of all runs of the host's driver. The first driver also counts the ranges.
+// NewVerifyJob checks the write logs of all runs of the host's driver. The first driver also audits the sale and counts the ranges.
 func (h *Host) NewVerifyJob(name string) Job {
 	job := Job{Name: "verify-" + name, isRepeatable: true}
 	if drivers := h.listProcesses(roleDriver); len(drivers) > 0 {
@@ -95,11 +95,20 @@ func (h *Host) verifyWrites(ctx context.Context, driver process, totals map[stri
 	}
 	paths := listFiles(h.DataDirectory, writeLogExtension)
 	result, err := workload.VerifyWrites(ctx, dsns, paths)
-	if err == nil {
-		totals["verified write logs"] = int64(len(paths))
-		totals["acknowledged orders"] = int64(result.KnownCount)
-		totals["orders of unknown outcome"] = int64(result.UnknownCount)
+	if err != nil {
+		return err
 	}
+	totals["verified write logs"] = int64(len(paths))
+	totals["acknowledged orders"] = int64(result.KnownCount)
+	totals["orders of unknown outcome"] = int64(result.UnknownCount)
+	if !h.isFirstDriver() {
+		return nil
+	}
+	orderCount, err := workload.AuditSale(ctx, dsns)
+	if errors.Is(err, workload.ErrNoSale) {
+		return nil
+	}
+	totals["audited orders"] = orderCount
 	return err
 }
 

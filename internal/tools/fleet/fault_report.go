@@ -12,21 +12,27 @@ import (
 	"ordex.invalid/ordex.git/internal/tools/workload"
 )
 
-// faultCost is what one FaultEvent has cost the reads.
+// faultCost is what one FaultEvent has cost the clients.
 type faultCost struct {
 	// lateSeconds is the reads that missed their limit beyond the baseline's share, in seconds' worth of traffic.
-	lateSeconds      float64
+	lateSeconds float64
+	// lateWriteSeconds is the same for writes.
+	lateWriteSeconds float64
 	window, baseline windowTotals
 }
 
 type windowTotals struct {
-	secondCount, degradedCount       int
-	readCount, missCount, errorCount int64
+	secondCount, degradedCount, degradedWithWritesCount int
+	readCount, missCount, errorCount                    int64
+	writeCount, writeMissCount                          int64
 }
 
 func (w *windowTotals) add(other windowTotals) {
 	w.secondCount += other.secondCount
 	w.degradedCount += other.degradedCount
+	w.degradedWithWritesCount += other.degradedWithWritesCount
+	w.writeCount += other.writeCount
+	w.writeMissCount += other.writeMissCount
 	w.readCount += other.readCount
 	w.missCount += other.missCount
 	w.errorCount += other.errorCount
@@ -34,8 +40,14 @@ func (w *windowTotals) add(other windowTotals) {
 
 func sumSeconds(timeline []workload.Second, first, limit int) (totals windowTotals) {
 	for index := max(first, 0); index < min(limit, len(timeline)); index++ {
-		reads := timeline[index].Reads
-		totals.add(windowTotals{secondCount: 1, readCount: reads.Count, missCount: reads.GetMissCount(), errorCount: reads.ErrorCount})
+		reads, writes := timeline[index].Reads, timeline[index].Writes
+		totals.add(windowTotals{
+			secondCount: 1, readCount: reads.Count, missCount: reads.GetMissCount(), errorCount: reads.ErrorCount,
+			writeCount: writes.Count, writeMissCount: writes.GetMissCount(),
+		})
+		if timeline[index].IsDegradedWithWrites() {
+			totals.degradedWithWritesCount++
+		}
 		if timeline[index].IsDegraded {
 			totals.degradedCount++
 		}
@@ -57,6 +69,10 @@ func measureFault(result *workload.Result, event FaultEvent) (faultCost, bool) {
 	}
 	getMissShare := func(totals windowTotals) float64 { return float64(totals.missCount) / float64(totals.readCount) }
 	cost.lateSeconds = (getMissShare(cost.window) - getMissShare(cost.baseline)) * float64(cost.window.secondCount)
+	getWriteMissShare := func(totals windowTotals) float64 {
+		return float64(totals.writeMissCount) / float64(max(totals.writeCount, 1))
+	}
+	cost.lateWriteSeconds = (getWriteMissShare(cost.window) - getWriteMissShare(cost.baseline)) * float64(cost.window.secondCount)
 	return cost, true
 }
 
@@ -87,21 +103,25 @@ func writeFaultTable(output io.Writer, result *workload.Result, events []FaultEv
 	if len(costs) == 0 {
 		return
 	}
-	writeTableHeader(output, "Fault", "Degraded seconds", "In the baseline", "Failed reads", "Extra late reads, in seconds of traffic", "95% interval", "Each occurrence")
+	writeTableHeader(output, "Fault", "Degraded seconds", "In the baseline", "Failed reads", "Extra late reads, in seconds of traffic", "95% interval", "Each occurrence",
+		"Degraded seconds with writes", "In the baseline", "Extra late writes, in seconds of traffic")
 	for _, kind := range slices.Sorted(maps.Keys(costs)) {
 		var window, baseline windowTotals
-		var lateSeconds []float64
+		var lateSeconds, lateWriteSeconds []float64
 		for _, cost := range costs[kind] {
 			window.add(cost.window)
 			baseline.add(cost.baseline)
 			lateSeconds = append(lateSeconds, cost.lateSeconds)
+			lateWriteSeconds = append(lateWriteSeconds, cost.lateWriteSeconds)
 		}
+		writeMean, _ := estimateMean(lateWriteSeconds)
 		mean, margin := estimateMean(lateSeconds)
 		interval := "needs 2 occurrences"
 		if len(lateSeconds) > 1 {
 			interval = fmt.Sprintf("%.3f to %.3f", mean-margin, mean+margin)
 		}
-		fmt.Fprintf(output, "| %s | %d of %d | %d of %d | %d | %.3f | %s | %s |\n", kind, window.degradedCount, window.secondCount,
-			baseline.degradedCount, baseline.secondCount, window.errorCount, mean, interval, strings.Join(details[kind], "; "))
+		fmt.Fprintf(output, "| %s | %d of %d | %d of %d | %d | %.3f | %s | %s | %d | %d | %.3f |\n", kind, window.degradedCount, window.secondCount,
+			baseline.degradedCount, baseline.secondCount, window.errorCount, mean, interval, strings.Join(details[kind], "; "),
+			window.degradedWithWritesCount, baseline.degradedWithWritesCount, writeMean)
 	}
 }

@@ -58,6 +58,7 @@ var faultKinds = map[string]func(injection, context.Context) (detail string, err
 	"kill-store":       injection.killStore,
 	"pause-store":      injection.pauseStore,
 	"destroy-store":    injection.destroyStore,
+	"add-stores":       injection.addStores,
 	"slow-gateway":     injection.slowGateway,
 	"kill-meta-leader": injection.killMetaLeader,
 	"move-ranges":      injection.moveRanges,
@@ -196,6 +197,37 @@ func (i injection) destroyStore(ctx context.Context) (string, error) {
 		return errors.New("the replicas were not rebuilt within --fault-duration")
 	})
 	return fmt.Sprintf("%.0f s of repair", time.Since(start).Seconds()), err
+}
+
+// addStores starts the spare stores. The first driver waits until they hold their share of the data.
+func (i injection) addStores(ctx context.Context) (detail string, err error) {
+	start := time.Now()
+	if err := i.startProcesses(slices.DeleteFunc(i.listProcesses(cluster.RoleStore), func(p process) bool { return !p.isSpare })); err != nil {
+		return "", err
+	}
+	if !i.isFirstDriver() {
+		return "", errOtherHost
+	}
+	err = i.withAdminClient(func(client *admin.Client) error {
+		for range wait.Tick(ctx, time.Second) {
+			status, err := client.GetStatus(ctx)
+			if err != nil {
+				continue
+			}
+			var sizes []uint64
+			for _, store := range status.Stores {
+				sizes = append(sizes, store.DataBytes/1e6)
+			}
+			detail = fmt.Sprintf("%d stores with %d to %d MB after %.0f s", status.LiveStoreCount, slices.Min(sizes), slices.Max(sizes), time.Since(start).Seconds())
+			fmt.Println(detail)
+			if status.IsBalanced && status.LiveStoreCount == len(i.Inventory.listProcesses(cluster.RoleStore)) &&
+				!slices.ContainsFunc(status.Stores, func(store admin.StoreStatus) bool { return store.ReplicaCount == 0 }) {
+				return nil
+			}
+		}
+		return errors.New("the cluster was not balanced within --fault-duration")
+	})
+	return detail, err
 }
 
 func (i injection) moveRanges(ctx context.Context) (detail string, err error) {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -82,15 +83,44 @@ func TestWholeMeasurementOnLoopback(t *testing.T) {
 func TestInvalidInventoriesAreRefused(t *testing.T) {
 	const allRoles = `{"address": "h", "roles": {"meta": 1, "store": 3, "gateway": 1, "driver": 1}}`
 	for content, message := range map[string]string{
-		`{"host": []}`:                                         "unknown field",
-		`{"hosts": [{"roles": {"stores": 1}}]}`:                `role "stores"`,
-		`{"hosts": [{"roles": {"meta": 1}}]}`:                  "no host has the role store",
-		`{"hosts": [` + allRoles + `]}`:                        "password_file",
-		`{"hosts": [` + allRoles + `], "flags": {"init": []}}`: `key "init"`,
+		`{"host": []}`:                                                "unknown field",
+		`{"hosts": [{"roles": {"stores": 1}}]}`:                       `role "stores"`,
+		`{"hosts": [{"roles": {"meta": 1}}]}`:                         "no host has the role store",
+		`{"hosts": [{"roles": {"meta": 1}, "spare": true}]}`:          "expected only store",
+		`{"hosts": [` + allRoles + `], "reference": {"load": ["x"]}}`: "both server and load",
+		`{"hosts": [` + allRoles + `]}`:                               "password_file",
+		`{"hosts": [` + allRoles + `], "flags": {"init": []}}`:        `key "init"`,
 	} {
 		_, err := ReadInventory(writeTestFile(t, content))
 		require.ErrorContains(t, err, message)
 	}
+}
+
+func TestSeriesRunsTheReferenceOnItsTimetable(t *testing.T) {
+	inventory, err := ReadInventory(writeTestFile(t, `{
+		"hosts": [{"address": "h{index}", "roles": {"driver": 1}}, {"address": "h{index}", "count": 4, "roles": {"meta": 1, "store": 1, "gateway": 1}}],
+		"password_file": "unused",
+		"reference": {"server": ["unused"], "load": ["sh", "-c", "test {servers} = h1:7108,h4:7108 && echo rate={rate} page_p50=2 page_p99=7 start={start} text=x"]}
+	}`))
+	require.NoError(t, err)
+	host := Host{Inventory: inventory, OutputDirectory: t.TempDir()}
+	synctest.Test(t, func(t *testing.T) {
+		first := RunOptions{
+			Name: "first", UsesReference: true, Workload: workload.RunOptions{Rate: 100, Warmup: time.Second, Duration: time.Minute},
+			Schedule: FaultSchedule{RepeatCount: 1, Baseline: time.Second, Duration: time.Second, Recovery: time.Second},
+		}
+		second, start := first, time.Now()
+		second.Name = "second"
+		job, err := host.NewSeriesJob("all", []RunOptions{first, second}, start, 5*time.Second)
+		require.NoError(t, err)
+		require.NoError(t, host.RunJob(t.Context(), job))
+		records, err := ReadRecords([]string{host.getRecordPath("run-second")})
+		require.NoError(t, err)
+		require.EqualValues(t, start.Unix()+66, records[0].Reference["start"])
+		var report strings.Builder
+		require.NoError(t, WriteReport(&report, records, ReportOptions{}))
+		require.Contains(t, report.String(), "| run-second | 100 per driver | | | 2.0 | 7.0 |")
+	})
 }
 
 func TestFailureStaysInTheReportAfterARepetition(t *testing.T) {

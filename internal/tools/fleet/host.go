@@ -61,9 +61,11 @@ func (h *Host) buildCommand(p process) []string {
 	var words []string
 	switch directory := filepath.Join(h.DataDirectory, p.getName()); p.role {
 	case cluster.RoleMeta:
-		words = []string{h.Binary, "meta", "--data-dir", directory, "--initial-stores", strconv.Itoa(len(v.listProcesses(cluster.RoleStore)))}
+		words = []string{h.Binary, "meta", "--data-dir", directory, "--initial-stores", strconv.Itoa(v.countInitialStores())}
 	case cluster.RoleStore:
 		words = []string{h.Binary, "store", "--data-dir", directory}
+	case roleReference:
+		return expandPlaceholders(v.Reference.ServerCommand, "{address}", p.getAddress())
 	case roleImportGateway:
 		words = append(h.getImportCommand(), "gateway", "--password-file", v.PasswordPath, "--disable-sampling", "--disable-hot-cache")
 	default:
@@ -80,12 +82,22 @@ func (h *Host) fetch(ctx context.Context, p process, path string) ([]byte, error
 	return cluster.Fetch(ctx, p.getHTTPAddress(), path, h.Inventory.CertsDirectory)
 }
 
+// listActiveServers omits the spare stores that have never run.
+func (h *Host) listActiveServers() []process {
+	return slices.DeleteFunc(h.listProcesses(serverRoles...), func(p process) bool {
+		_, err := os.Stat(filepath.Join(h.DataDirectory, p.getName()))
+		return p.isSpare && err != nil
+	})
+}
+
 // Start starts the host's servers that are not running.
-func (h *Host) Start() error { return h.startProcesses(h.listProcesses(serverRoles...)) }
+func (h *Host) Start() error {
+	return h.startProcesses(slices.Concat(h.listActiveServers(), h.listProcesses(roleReference)))
+}
 
 // WaitUntilReady returns once the host's servers have joined the cluster.
 func (h *Host) WaitUntilReady(ctx context.Context) error {
-	return h.waitForProcesses(ctx, h.listProcesses(serverRoles...))
+	return h.waitForProcesses(ctx, h.listActiveServers())
 }
 
 func (h *Host) startProcesses(processes []process) (err error) {
@@ -115,9 +127,20 @@ func (h *Host) waitForProcesses(ctx context.Context, processes []process) error 
 
 // Stop sends signal to the host's servers and jobs, and waits until they have exited.
 func (h *Host) Stop(ctx context.Context, signal syscall.Signal) error {
+	return h.stopProcesses(ctx, "", signal)
+}
+
+// CancelJobs ends the host's jobs, which record what they have measured so far.
+func (h *Host) CancelJobs(ctx context.Context) error {
+	return h.stopProcesses(ctx, jobPrefix, syscall.SIGTERM)
+}
+
+func (h *Host) stopProcesses(ctx context.Context, namePrefix string, signal syscall.Signal) error {
 	var group errgroup.Group
 	for _, name := range h.listDetachedNames() {
-		group.Go(func() error { return h.getDetached(name).stop(ctx, signal) })
+		if strings.HasPrefix(name, namePrefix) {
+			group.Go(func() error { return h.getDetached(name).stop(ctx, signal) })
+		}
 	}
 	return group.Wait()
 }

@@ -21,6 +21,8 @@ const (
 	roleDriver cluster.Role = "driver"
 	// roleImportGateway is the temporary gateway through which the host of a store or a gateway imports its shard.
 	roleImportGateway cluster.Role = "import-gateway"
+	// roleReference is the server of the reference program, of which there is one beside each store.
+	roleReference cluster.Role = "reference"
 )
 
 var serverRoles = []cluster.Role{cluster.RoleMeta, cluster.RoleStore, cluster.RoleGateway}
@@ -36,8 +38,9 @@ type Inventory struct {
 	Insecure       bool   `json:"insecure"`
 	// Flags holds additional flags by role, and those of `workload init` under "import".
 	Flags map[cluster.Role][]string `json:"flags"`
-	// Runs holds the arguments of each `fleet run` that RunAll performs.
-	Runs []string `json:"runs"`
+	// Runs holds the arguments of each `fleet run` that RunAll or a series performs.
+	Runs      []string  `json:"runs"`
+	Reference Reference `json:"reference"`
 
 	addresses []string
 	processes []process
@@ -52,6 +55,8 @@ type HostGroup struct {
 	Roles map[cluster.Role]int `json:"roles"`
 	// Zones are assigned to the hosts in turn. The default is a, b and c.
 	Zones []string `json:"zones"`
+	// IsSpare hosts take no part until the fault add-stores starts their stores, so they need not exist before that run.
+	IsSpare bool `json:"spare"`
 }
 
 // process is one server or driver.
@@ -61,6 +66,7 @@ type process struct {
 	roleIndex, hostIndex int
 	host, zone           string
 	port                 int
+	isSpare              bool
 }
 
 func (p process) getName() string    { return fmt.Sprintf("%s-%d", p.role, p.roleIndex) }
@@ -93,6 +99,9 @@ func (v *Inventory) expandGroups() error {
 			if !slices.Contains(roles, role) || count < 0 || role == roleDriver && count > 1 {
 				return fmt.Errorf("a host has %d of role %q; expected any number of meta, store and gateway, and at most one driver", count, role)
 			}
+			if group.IsSpare && role != cluster.RoleStore {
+				return fmt.Errorf("a spare host has the role %q; expected only store", role)
+			}
 		}
 		if len(group.Zones) == 0 {
 			group.Zones = []string{"a", "b", "c"}
@@ -103,7 +112,7 @@ func (v *Inventory) expandGroups() error {
 				for range count {
 					v.processes = append(v.processes, process{
 						role: role, roleIndex: roleCounts[role], hostIndex: len(v.addresses),
-						host: host, zone: group.Zones[index%len(group.Zones)], port: v.FirstPort + portCounts[host],
+						host: host, zone: group.Zones[index%len(group.Zones)], port: v.FirstPort + portCounts[host], isSpare: group.IsSpare,
 					})
 					roleCounts[role]++
 					portCounts[host] += 2
@@ -112,7 +121,12 @@ func (v *Inventory) expandGroups() error {
 			for _, role := range roles {
 				addProcesses(role, group.Roles[role])
 			}
-			addProcesses(roleImportGateway, min(group.Roles[cluster.RoleStore]+group.Roles[cluster.RoleGateway], 1))
+			if !group.IsSpare {
+				addProcesses(roleImportGateway, min(group.Roles[cluster.RoleStore]+group.Roles[cluster.RoleGateway], 1))
+			}
+			if !group.IsSpare && len(v.Reference.ServerCommand) > 0 {
+				addProcesses(roleReference, group.Roles[cluster.RoleStore])
+			}
 			v.addresses = append(v.addresses, host)
 		}
 	}
@@ -126,6 +140,9 @@ func (v *Inventory) expandGroups() error {
 			return fmt.Errorf("flags has the key %q; expected meta, store, gateway, import or import-gateway", key)
 		}
 	}
+	if (len(v.Reference.ServerCommand) == 0) != (len(v.Reference.LoadCommand) == 0) {
+		return errors.New("reference needs both server and load")
+	}
 	if v.PasswordPath == "" || slices.Contains(v.addresses, "") {
 		return errors.New("password_file and the address of each host are required")
 	}
@@ -135,6 +152,10 @@ func (v *Inventory) expandGroups() error {
 // listProcesses returns the processes of a role in the order of their roleIndex.
 func (v *Inventory) listProcesses(role cluster.Role) []process {
 	return slices.DeleteFunc(slices.Clone(v.processes), func(p process) bool { return p.role != role })
+}
+
+func (v *Inventory) countInitialStores() int {
+	return len(slices.DeleteFunc(v.listProcesses(cluster.RoleStore), func(p process) bool { return p.isSpare }))
 }
 
 func (v *Inventory) getClientConfig() transport.Config {

@@ -46,6 +46,12 @@ func (h *Host) StartJob(job Job, arguments []string) error {
 	if job.run == nil || detached.isRunning() || !job.isRepeatable && h.readOutcome(job.Name) == nil {
 		return nil
 	}
+	// Two drivers of one shard would take each other's writes for wrong answers, and spoil the write logs.
+	for _, name := range h.listDetachedNames() {
+		if other, isJob := strings.CutPrefix(name, jobPrefix); isJob && h.getDetached(name).isRunning() {
+			return fmt.Errorf("cannot start %s while %s is running", job.Name, other)
+		}
+	}
 	return detached.start(append([]string{h.Binary}, arguments...))
 }
 

@@ -61,10 +61,10 @@ func (h *Host) observeServers(ctx context.Context, start time.Time, duration tim
 	before := h.scrapeServers(ctx)
 	busyBefore, stolenBefore := readMachineSeconds()
 	_ = wait.Sleep(ctx, time.Until(start.Add(duration)))
-	after := h.scrapeServers(ctx)
+	seconds := min(max(time.Since(start), time.Second), duration).Seconds()
+	after := h.scrapeServers(context.WithoutCancel(ctx))
 	busy, stolen := readMachineSeconds()
 
-	seconds := duration.Seconds()
 	record.Machine = MachineUsage{BusyCores: (busy - busyBefore) / seconds, StolenCores: (stolen - stolenBefore) / seconds}
 	for index, p := range h.listProcesses(serverRoles...) {
 		if after[index]["process_start_time_seconds"] != before[index]["process_start_time_seconds"] {

@@ -37,10 +37,12 @@ type Record struct {
 	EarlierErrors []string  `json:"earlier_errors,omitempty"`
 
 	// The parts of a run.
-	Driver    *workload.Result `json:"driver,omitempty"`
-	Processes []ProcessMetrics `json:"processes,omitempty"`
-	Machine   MachineUsage     `json:"machine,omitzero"`
-	Faults    []FaultEvent     `json:"faults,omitempty"`
+	Driver *workload.Result `json:"driver,omitempty"`
+	// Reference holds the figures of the reference program, which has run in place of the driver.
+	Reference map[string]float64 `json:"reference,omitempty"`
+	Processes []ProcessMetrics   `json:"processes,omitempty"`
+	Machine   MachineUsage       `json:"machine,omitzero"`
+	Faults    []FaultEvent       `json:"faults,omitempty"`
 
 	// Totals are the named counts of another job. The report sums them over the hosts.
 	Totals map[string]int64 `json:"totals,omitempty"`

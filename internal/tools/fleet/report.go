@@ -37,6 +37,7 @@ func WriteReport(output io.Writer, records []*Record, options ReportOptions) (fa
 		failures = errors.Join(failures, writeJobSummary(output, recordsByJob[name]), writeRun(output, recordsByJob[name], options))
 		fmt.Fprintln(output)
 	}
+	writeOverview(output, names, recordsByJob)
 	return failures
 }
 
@@ -94,14 +95,30 @@ func summarize[Item any](items []Item, getValue func(Item) float64) (median, max
 	return (values[(len(values)-1)/2] + values[len(values)/2]) / 2, values[len(values)-1]
 }
 
-func writeRun(output io.Writer, records []*Record, options ReportOptions) error {
-	var results []*workload.Result
-	faults := slices.Clone(options.ExternalFaults)
+func listDriverResults(records []*Record) (results []*workload.Result) {
 	for _, record := range records {
-		faults = append(faults, record.Faults...)
 		if record.Driver != nil {
 			results = append(results, record.Driver)
 		}
+	}
+	return results
+}
+
+// summarizeP99 returns the p99 of an operation on the median and on the worst driver.
+func summarizeP99(results []*workload.Result, name string) (median, worst float64) {
+	return summarize(results, func(result *workload.Result) float64 {
+		if operation := result.Operations[name]; operation != nil {
+			return operation.Latency.P99
+		}
+		return math.NaN()
+	})
+}
+
+func writeRun(output io.Writer, records []*Record, options ReportOptions) error {
+	writeReferenceTable(output, records)
+	results, faults := listDriverResults(records), slices.Clone(options.ExternalFaults)
+	for _, record := range records {
+		faults = append(faults, record.Faults...)
 	}
 	if len(results) == 0 {
 		return nil
@@ -129,12 +146,7 @@ func writeRun(output io.Writer, records []*Record, options ReportOptions) error 
 func writeLatencyTable(output io.Writer, merged *workload.Result, results []*workload.Result) {
 	writeTableHeader(output, "Latency, ms", "p50", "p99", "p99.9", "p99, median driver", "p99, worst driver")
 	for _, name := range slices.Sorted(maps.Keys(merged.Operations)) {
-		median, worst := summarize(results, func(result *workload.Result) float64 {
-			if operation := result.Operations[name]; operation != nil {
-				return operation.Latency.P99
-			}
-			return math.NaN()
-		})
+		median, worst := summarizeP99(results, name)
 		latency := merged.Operations[name].Latency
 		fmt.Fprintf(output, "| %s | %.1f | %.1f | %.1f | %.1f | %.1f |\n", name, latency.P50, latency.P99, latency.P999, median, worst)
 	}

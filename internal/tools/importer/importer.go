@@ -43,13 +43,14 @@ const (
 
 // Options configures an import. DSNs and Table are required.
 type Options struct {
-	DSNs  []string
-	Table string
-	// Columns lists the columns of the input, by default all.
+	DSNs []string
+	// Schema is by default the part of Table before a dot.
+	Schema, Table string
+	// Columns lists the columns of the input, by default those that a file's header names, or all.
 	Columns []string
-	// ColumnCount is their number. If it is 1, ScanFiles counts an empty line as a row.
-	ColumnCount int
-	CopyOptions []copyformat.Option
+	// TargetColumns is Columns, or else all columns of the table. ScanFiles matches headers against it, unless it is empty.
+	TargetColumns []string
+	CopyOptions   []copyformat.Option
 	// ShardCount clients import together, each with its own input. Shard 0 also drives the job.
 	ShardIndex, ShardCount int
 	// ConnectionCount is by default one per core, up to 8 per DSN.
@@ -94,6 +95,10 @@ type Input struct {
 	Parts     []Part
 	// EmptyFileNames lists the files without rows.
 	EmptyFileNames []string
+	// Warnings describes the headers that do not name exactly the table's columns.
+	Warnings []string
+	// sampleLayout is nil for the columns and options of Options.
+	sampleLayout *fileLayout
 	// GetShard, unless nil, returns the input of any shard, all with the same part count. Clients then
 	// claim parts one at a time, so that a slow or lost client does not delay the others.
 	GetShard func(shardIndex int) Input
@@ -106,6 +111,8 @@ type Part struct {
 	LineOffset int64
 	SizeBytes  int64
 	Open       func(context.Context) (io.ReadCloser, error)
+	// layout is nil for the columns and options of Options.
+	layout *fileLayout
 }
 
 // Result describes a finished import.
@@ -216,7 +223,7 @@ func (i *importer) runStep(ctx context.Context) (err error) {
 
 func (i *importer) serveShard(ctx context.Context, shardIndex int, input Input, current status) (err error) {
 	if current.needsSample {
-		_, err = i.control.copyFrom(ctx, bytes.NewReader(input.GetSample()), i.formatCopy(shardIndex, "import_sample_of %d", input.RowCount))
+		_, err = i.control.copyFrom(ctx, bytes.NewReader(input.GetSample()), i.formatCopy(input.sampleLayout, shardIndex, "import_sample_of %d", input.RowCount))
 	}
 	if err == nil && len(current.neededParts) > 0 {
 		var queue partQueue

@@ -133,7 +133,11 @@ func testByteOrderMarks(t *testing.T, c *cluster.Cluster) {
 	f.setCopyOptions("format", "text")
 	const rowCount = 100
 	row := copyformat.ByteOrderMark + strings.Repeat("x", 2*minPartBytes/rowCount) + "\n"
-	input, err := f.scanContents(copyformat.ByteOrderMark + strings.Repeat(row, rowCount))
+	input, err := f.scanContents(row)
+	require.NoError(t, err)
+	_, err = Run(t.Context(), f.options, input)
+	require.ErrorContains(t, err, `may be a byte order mark or a character of column "note"`)
+	input, err = f.scanContents(`\` + strings.Repeat(row, rowCount))
 	require.NoError(t, err)
 	require.Greater(t, len(input.Parts), 1)
 	_, err = Run(t.Context(), f.options, input)
@@ -209,7 +213,7 @@ func testBadInput(t *testing.T, c *cluster.Cluster) {
 		`a.csv, line 160001, column id: "x": .*22P02`:             {formatRows(0, 80_000) + "x,,1\n"},
 		`b.csv, line 2: .*23514`:                                  {"1,,1\n", "2,,1\n3,,-1\n"},
 		`a.csv, line 1: .*23502`:                                  {"1,,\n"},
-		`a.csv, line 2: .*missing data`:                           {"1,,1\n\n2,,1\n"},
+		`a.csv, line 2: .*missing data`:                           {"1,,1\n3\n2,,1\n"},
 		`a.csv, line 1: .*DELIMITER`:                              {strings.Repeat("1;;1\n", 500)},
 		`a.csv, line 1: .*index row size`:                         {"1," + strings.Repeat("x", 5000) + ",1\n"},
 		`a.csv, line 1: .*UTF-16`:                                 {"\xff\xfe1\x00"},
@@ -356,7 +360,7 @@ func testDefaultOfUnusedSequence(t *testing.T, c *cluster.Cluster) {
 func testOnlyNulls(t *testing.T, c *cluster.Cluster) {
 	f := newFixture(t, c, "CREATE TABLE @ (amount int)")
 	var err error
-	f.options.ColumnCount, err = CheckTable(t.Context(), f.options)
+	f.options.TargetColumns, err = CheckTable(t.Context(), f.options)
 	require.NoError(t, err)
 	require.NoError(t, f.importContents("\n\n\n", "\r\n"))
 	f.expect("SELECT count(*), count(amount) FROM @", "4|0")

@@ -116,7 +116,7 @@ func (i *importer) sendPart(ctx context.Context, sender *session, part queuedPar
 	defer file.Close()
 	source := &observedReader{source: file, onRead: onRead}
 	rowCount, err := sender.copyFrom(ctx, source,
-		i.formatCopy(part.shardIndex, "import_part %d, import_file %s, import_line_offset %d", part.index, sqlclient.QuoteText(part.FileName), part.LineOffset))
+		i.formatCopy(part.layout, part.shardIndex, "import_part %d, import_file %s, import_line_offset %d", part.index, sqlclient.QuoteText(part.FileName), part.LineOffset))
 	i.sentRowCount.Add(rowCount)
 	return cmp.Or(source.stopReading(), err)
 }

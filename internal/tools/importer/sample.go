@@ -13,21 +13,27 @@ const (
 	maxSampleBytes    = 32 << 20
 )
 
+type sampledRow struct {
+	data []byte
+	// config is that of the row's file.
+	config *copyformat.Config
+}
+
 // rowSample is safe for concurrent use.
 type rowSample struct {
 	mutex     sync.Mutex
-	rows      sampling.Sample[[]byte]
+	rows      sampling.Sample[sampledRow]
 	sizeBytes int
 }
 
-func (s *rowSample) offer(row []byte) {
+func (s *rowSample) offer(row []byte, config *copyformat.Config) {
 	level, isKept := s.rows.Draw()
 	if !isKept {
 		return
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.rows.Add(bytes.Clone(row), level)
+	s.rows.Add(sampledRow{bytes.Clone(row), config}, level)
 	s.sizeBytes += len(row)
 	// The sample grows slowly with the input, so that a small input is not parsed twice.
 	const initialRowCount = 2048
@@ -35,20 +41,20 @@ func (s *rowSample) offer(row []byte) {
 		s.rows.Halve()
 		s.sizeBytes = 0
 		for kept := range s.rows.All() {
-			s.sizeBytes += len(kept)
+			s.sizeBytes += len(kept.data)
 		}
 	}
 }
 
-// format returns the rows as COPY data.
-func (s *rowSample) format(isBinary bool) []byte {
+// format returns the rows as COPY data with the columns and the delimiter of config.
+func (s *rowSample) format(config *copyformat.Config) []byte {
 	header, rowEnding := "", "\n"
-	if isBinary {
+	if config.IsBinary() {
 		header, rowEnding = copyformat.BinaryHeader, ""
 	}
 	data := []byte(header)
 	for row := range s.rows.All() {
-		data = append(append(data, row...), rowEnding...)
+		data = append(append(data, row.config.ConvertRow(row.data, config)...), rowEnding...)
 	}
 	return data
 }

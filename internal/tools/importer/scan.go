@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -30,18 +31,21 @@ type fileScan struct {
 	contentHash uint64
 	rowCount    int64
 	parts       []Part
+	layout      *fileLayout
+	config      *copyformat.Config
+	header      string
+	// hasAmbiguousNull reports a quoted NULL text near the start of a file that seems to quote every field.
+	hasAmbiguousNull bool
 }
 
 // ScanFiles reads files once, to sample their rows and to find the bounds of their parts. Seeking would be
 // faster, but an offset in a CSV file does not tell whether it is inside a quoted value.
 func ScanFiles(ctx context.Context, options Options, names []string) (Input, error) {
-	// The gateway checks the options that name columns.
-	copyOptions := slices.DeleteFunc(slices.Clone(options.CopyOptions), func(option copyformat.Option) bool { return option.Columns != nil })
-	config, err := copyformat.NewConfig(options.Table, nil, copyOptions, true)
+	config, err := options.getDefaultLayout().createConfig(options)
 	if err != nil {
 		return Input{}, sqlclient.ExplainError(err)
 	}
-	for _, option := range copyOptions {
+	for _, option := range options.CopyOptions {
 		if !utf8.ValidString(option.Value) {
 			return Input{}, fmt.Errorf("the value %q of the option %s is not valid UTF-8", option.Value, option.Name)
 		}
@@ -64,12 +68,13 @@ func ScanFiles(ctx context.Context, options Options, names []string) (Input, err
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(options.GetConnectionCount())
 	for index, file := range files {
-		group.Go(func() error { return scans[index].read(ctx, file, config, options.ColumnCount, &sample, onRead) })
+		group.Go(func() error { return scans[index].read(ctx, file, config, options, &sample, onRead) })
 	}
 	if err := group.Wait(); err != nil {
 		return Input{}, sqlclient.ExplainError(err)
 	}
-	input := Input{GetSample: func() []byte { return sample.format(config.IsBinary()) }}
+	largest := slices.MaxFunc(append([]fileScan{{config: config}}, scans...), func(a, b fileScan) int { return cmp.Compare(a.rowCount, b.rowCount) })
+	input := Input{GetSample: func() []byte { return sample.format(largest.config) }, sampleLayout: largest.layout}
 	fingerprint := sha256.New()
 	fmt.Fprintln(fingerprint, options.Columns, options.CopyOptions)
 	for index, scan := range scans {
@@ -77,7 +82,13 @@ func ScanFiles(ctx context.Context, options Options, names []string) (Input, err
 			input.EmptyFileNames = append(input.EmptyFileNames, files[index].name)
 		}
 		input.RowCount += scan.rowCount
-		input.Parts = append(input.Parts, scan.parts...)
+		for _, warning := range scan.listWarnings(options.TargetColumns) {
+			input.Warnings = append(input.Warnings, files[index].name+" "+warning)
+		}
+		for _, part := range scan.parts {
+			part.layout = scan.layout
+			input.Parts = append(input.Parts, part)
+		}
 		fmt.Fprintln(fingerprint, scan.contentHash)
 	}
 	// Another shard may have the rows.
@@ -88,7 +99,7 @@ func ScanFiles(ctx context.Context, options Options, names []string) (Input, err
 	return input, nil
 }
 
-func (s *fileScan) read(ctx context.Context, file *inputFile, config *copyformat.Config, columnCount int, sample *rowSample, onRead func(int)) error {
+func (s *fileScan) read(ctx context.Context, file *inputFile, config *copyformat.Config, options Options, sample *rowSample, onRead func(int)) error {
 	stored, err := file.openBytes(ctx, 0, file.sizeBytes)
 	if err != nil {
 		return err
@@ -102,6 +113,12 @@ func (s *fileScan) read(ctx context.Context, file *inputFile, config *copyformat
 	}
 	defer content.Close()
 	splitter := copyformat.NewSplitter(content, file.name, config, copyformat.MaxRowBytes)
+	if err := s.readHeader(splitter, file.name, options); err != nil {
+		return err
+	}
+	columnCount := cmp.Or(len(s.layout.columns), len(options.TargetColumns))
+	const inspectedRowCount = 1000
+	quotesAllFields := s.config.QuotesAllFields(s.header)
 	partBytes := min(max(file.sizeBytes/partsPerFile, minPartBytes), maxPartBytes)
 	var partStart, lineOffset int64
 	for {
@@ -114,11 +131,10 @@ func (s *fileScan) read(ctx context.Context, file *inputFile, config *copyformat
 		}
 		if len(row) > 0 || columnCount == 1 {
 			s.rowCount++
-			sample.offer(row)
+			sample.offer(row, s.config)
 		}
-		// At the end of a part, an empty line would be taken for a trailing one.
-		if len(row) == 0 {
-			continue
+		if quotesAllFields && s.rowCount <= inspectedRowCount && s.config.HasQuotedNull(row) {
+			s.hasAmbiguousNull = true
 		}
 		if end, lineCount := splitter.GetPosition(); end-partStart >= partBytes && end < file.sizeBytes && !isCompressed {
 			s.parts = append(s.parts, newPlainPart(file, partStart, end, lineOffset, config.IsBinary()))
@@ -136,6 +152,24 @@ func (s *fileScan) read(ctx context.Context, file *inputFile, config *copyformat
 		last.Open = file.openContent
 	}
 	s.parts = append(s.parts, last)
+	return nil
+}
+
+func (s *fileScan) readHeader(splitter *copyformat.Splitter, fileName string, options Options) error {
+	header, err := splitter.ReadHeader()
+	if err != nil {
+		return err
+	}
+	s.header = header
+	_, lineCount := splitter.GetPosition()
+	lineNumber := lineCount - int64(strings.Count(header, "\n"))
+	s.layout, err = resolveLayout(options, header, lineNumber == 1)
+	if err == nil {
+		s.config, err = s.layout.createConfig(options)
+	}
+	if err != nil {
+		return fmt.Errorf("%s, line %d: %w", fileName, lineNumber, err)
+	}
 	return nil
 }
 

@@ -86,7 +86,7 @@ func (s *session) copyFrom(ctx context.Context, source io.Reader, statement stri
 
 func (s *session) join(ctx context.Context, options Options, shardIndex int, input Input) (jobID uint64, err error) {
 	row, err := s.call(ctx, "ordex_join_import(%s, %d, %d, %d, %s)",
-		sqlclient.QuoteText(options.Table), shardIndex, options.ShardCount, len(input.Parts), sqlclient.QuoteText(input.Fingerprint))
+		options.quoteTableArgument(), shardIndex, options.ShardCount, len(input.Parts), sqlclient.QuoteText(input.Fingerprint))
 	if err != nil {
 		return 0, err
 	}
@@ -120,25 +120,27 @@ func (s *session) getStatus(ctx context.Context, jobID uint64, shardIndex int) (
 }
 
 // CheckTable fails if an import cannot start. It spares the user a long sampling pass before such an error, and returns
-// Options.ColumnCount.
-func CheckTable(ctx context.Context, options Options) (columnCount int, err error) {
+// Options.TargetColumns.
+func CheckTable(ctx context.Context, options Options) (columns []string, err error) {
 	checker := &session{dsns: options.DSNs}
 	defer checker.close()
-	text := fmt.Sprintf("SELECT %s FROM %s LIMIT 0", cmp.Or(quoteNames(options.Columns), "*"), quoteTable(options.Table))
+	text := fmt.Sprintf("SELECT %s FROM %s LIMIT 0", cmp.Or(quoteNames(options.Columns), "*"), options.getTableName().Sanitize())
 	err = checker.run(ctx, func() error {
 		result := checker.connection.ExecParams(ctx, text, nil, nil, nil, nil)
-		columnCount = len(result.FieldDescriptions())
+		for _, field := range result.FieldDescriptions() {
+			columns = append(columns, field.Name)
+		}
 		_, err := result.Close()
 		return err
 	})
-	return columnCount, sqlclient.ExplainError(err)
+	return columns, sqlclient.ExplainError(err)
 }
 
 // Cancel ends the open import into a table, and returns its job ID, or 0 if there is none.
 func Cancel(ctx context.Context, options Options) (jobID uint64, err error) {
 	canceler := &session{dsns: options.DSNs}
 	defer canceler.close()
-	row, err := canceler.call(ctx, "ordex_cancel_import(%s)", sqlclient.QuoteText(options.Table))
+	row, err := canceler.call(ctx, "ordex_cancel_import(%s)", options.quoteTableArgument())
 	if row == nil {
 		return 0, sqlclient.ExplainError(err)
 	}
@@ -146,13 +148,14 @@ func Cancel(ctx context.Context, options Options) (jobID uint64, err error) {
 }
 
 // formatCopy returns a COPY into the job, with further options.
-func (i *importer) formatCopy(shardIndex int, format string, arguments ...any) string {
-	target := quoteTable(i.Table)
-	if len(i.Columns) > 0 {
-		target += " (" + quoteNames(i.Columns) + ")"
+func (i *importer) formatCopy(layout *fileLayout, shardIndex int, format string, arguments ...any) string {
+	layout = cmp.Or(layout, i.getDefaultLayout())
+	target := i.getTableName().Sanitize()
+	if len(layout.columns) > 0 {
+		target += " (" + quoteNames(layout.columns) + ")"
 	}
 	options := []string{fmt.Sprintf("import_job %d, import_shard %d", i.jobID, shardIndex), fmt.Sprintf(format, arguments...)}
-	for _, option := range i.CopyOptions {
+	for _, option := range layout.copyOptions {
 		value := sqlclient.QuoteText(option.Value)
 		if option.Columns != nil {
 			value = "(" + quoteNames(option.Columns) + ")"
@@ -162,7 +165,16 @@ func (i *importer) formatCopy(shardIndex int, format string, arguments ...any) s
 	return fmt.Sprintf("COPY %s FROM STDIN (%s)", target, strings.Join(options, ", "))
 }
 
-func quoteTable(name string) string { return pgx.Identifier(strings.SplitN(name, ".", 2)).Sanitize() }
+func (o Options) getTableName() pgx.Identifier {
+	if o.Schema != "" {
+		return pgx.Identifier{o.Schema, o.Table}
+	}
+	return strings.SplitN(o.Table, ".", 2)
+}
+
+func (o Options) quoteTableArgument() string {
+	return sqlclient.QuoteText(strings.Join(o.getTableName(), "."))
+}
 
 func quoteNames(names []string) string {
 	quoted := make([]string, len(names))

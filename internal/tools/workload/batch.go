@@ -46,10 +46,10 @@ func listTableSources(s *shop.Shop) []*tableSource {
 }
 
 // listBatches returns a shard's batches of about batchSize rows, in key order.
-func listBatches(s *shop.Shop, batchSize int64, shard Shard) []batch {
+func listBatches(sources []*tableSource, batchSize int64, shard Shard) []batch {
 	var batches []batch
 	var number int64
-	for _, source := range listTableSources(s) {
+	for _, source := range sources {
 		keysPerBatch := max(1, batchSize/source.rowsPerKey)
 		for key := int64(1); key <= source.keyCount; key += keysPerBatch {
 			number++

@@ -144,6 +144,24 @@ func (c *client) execute(handleRow func(*row) error) (rowCount int64, err error)
 	return c.receiveResults(handleRow)
 }
 
+// executeWrites is execute for statements that must change expectedRowCount rows. Another count closes the
+// client, since its transaction may be open.
+func (c *client) executeWrites(expectedRowCount int64) error {
+	rowCount, err := c.execute(rejectRow)
+	if err != nil {
+		return err
+	}
+	return c.checkRowCount(rowCount, expectedRowCount)
+}
+
+func (c *client) checkRowCount(rowCount, expectedRowCount int64) error {
+	if rowCount == expectedRowCount {
+		return nil
+	}
+	c.close()
+	return newWrongAnswer(fmt.Sprintf("the statements affected %d rows; expected %d", rowCount, expectedRowCount))
+}
+
 // executeSQL runs a statement that returns no rows.
 func (c *client) executeSQL(sql string) error {
 	c.frontend.SendQuery(&pgproto3.Query{String: sql})

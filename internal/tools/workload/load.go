@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,8 +31,10 @@ type LoadOptions struct {
 	RangeCount int64
 	// BucketCount is the number of hash buckets of orders and line_items, or 0. Other servers ignore it.
 	BucketCount int64
+	// HasSale adds the tables and foreign keys of the sale mix, also to a shop that is already loaded.
+	HasSale bool
 	// UsesCopy loads Ordex like any other server, by COPY transactions, which leaves the rows in the stores'
-	// deltas. It is off because an import is many times faster; set it to measure COPY (journal/bulk-import.md).
+	// deltas. It is off because an import is many times faster; set it to measure COPY (journal/decisions/bulk-import.md).
 	UsesCopy bool
 	// BatchSize is the rows per COPY transaction, 10,000 by default. A resumed load keeps its first value.
 	BatchSize int64
@@ -85,6 +88,9 @@ func Load(ctx context.Context, options LoadOptions) (LoadResult, error) {
 		return LoadResult{}, err
 	}
 	stored, err := session.prepareSchema(ctx)
+	if err == nil && options.HasSale {
+		err = session.prepareSaleTables(ctx)
+	}
 	if err != nil {
 		return LoadResult{}, err
 	}
@@ -93,7 +99,7 @@ func Load(ctx context.Context, options LoadOptions) (LoadResult, error) {
 	if stored.batchSize == 0 {
 		err = session.importTables(ctx)
 	} else {
-		err = l.copyBatches(ctx, listBatches(l.shop, stored.batchSize, l.options.Shard))
+		err = l.copyBatches(ctx, listBatches(l.listSources(), stored.batchSize, l.options.Shard))
 	}
 	if err != nil {
 		return LoadResult{}, err
@@ -106,7 +112,11 @@ func Load(ctx context.Context, options LoadOptions) (LoadResult, error) {
 	result := LoadResult{RowCount: l.rowCount.Load(), Seconds: time.Since(start).Seconds(), RetryCount: l.retryCount.Load()}
 	result.RowsPerSecond = float64(result.RowCount) / result.Seconds
 	if isOnlyShard && !l.isOrdex {
-		err = session.executeOnce(ctx, "VACUUM (FREEZE, ANALYZE) customers, products, orders, line_items")
+		var names []string
+		for _, source := range l.listSources() {
+			names = append(names, source.name)
+		}
+		err = session.executeOnce(ctx, "VACUUM (FREEZE, ANALYZE) "+strings.Join(names, ", "))
 	}
 	if err == nil && (isOnlyShard || !options.DeferIndexes) {
 		loadedShard := l.options.Shard
@@ -116,7 +126,18 @@ func Load(ctx context.Context, options LoadOptions) (LoadResult, error) {
 		}
 		err = session.executeOnce(ctx, formatLoadedShardInsert(loadedShard))
 	}
+	// After an import, shard 0 knows that all rows are there. After COPY, only the last shard to finish does.
+	if err == nil && options.HasSale && (stored.batchSize > 0 || l.options.Shard.Index == 0) {
+		err = session.completeSaleSchema(ctx)
+	}
 	return result, err
+}
+
+func (l *loader) listSources() []*tableSource {
+	if l.options.HasSale {
+		return append(listTableSources(l.shop), listSaleSources(l.shop)...)
+	}
+	return listTableSources(l.shop)
 }
 
 func newLoader(options LoadOptions) (*loader, error) {
@@ -194,14 +215,18 @@ func (s *loadSession) disconnect() {
 	}
 }
 
+func (s *loadSession) fetchSettings(ctx context.Context) (stored settings, err error) {
+	err = s.retry(ctx, "read the settings", func() (err error) {
+		stored, err = readSettings(ctx, s.connection)
+		return err
+	})
+	return stored, err
+}
+
 // prepareSchema creates the schema or waits for it, and returns the stored settings.
 func (s *loadSession) prepareSchema(ctx context.Context) (settings, error) {
 	for {
-		var stored settings
-		err := s.retry(ctx, "read the settings", func() (err error) {
-			stored, err = readSettings(ctx, s.connection)
-			return err
-		})
+		stored, err := s.fetchSettings(ctx)
 		switch {
 		case err == nil && stored.Parameters != s.shop.Parameters:
 			return stored, fmt.Errorf("the database holds a shop with %+v, which differs from the requested %+v", stored.Parameters, s.shop.Parameters)
@@ -220,7 +245,7 @@ func (s *loadSession) prepareSchema(ctx context.Context) (settings, error) {
 // createSchema creates shop_settings first, which marks the other tables as the shop's, and fills
 // it last, which tells other shards that they exist.
 func (s *loadSession) createSchema(ctx context.Context) error {
-	if err := s.checkNoForeignTable(ctx); err != nil {
+	if err := s.checkNoForeignTable(ctx, "shop_settings", listTableSources(s.shop)); err != nil {
 		return err
 	}
 	if err := s.executeOnce(ctx, "CREATE TABLE shop_settings (name text PRIMARY KEY, value bigint NOT NULL)"); err != nil {
@@ -237,11 +262,12 @@ func (s *loadSession) createSchema(ctx context.Context) error {
 }
 
 // checkNoForeignTable refuses to load into a table that has a shop table's name but not its origin.
-func (s *loadSession) checkNoForeignTable(ctx context.Context) error {
-	if isResumed, err := s.hasTable(ctx, "shop_settings"); isResumed || err != nil {
+// markerTable is created before the tables of sources.
+func (s *loadSession) checkNoForeignTable(ctx context.Context, markerTable string, sources []*tableSource) error {
+	if isResumed, err := s.hasTable(ctx, markerTable); isResumed || err != nil {
 		return err
 	}
-	for _, source := range listTableSources(s.shop) {
+	for _, source := range sources {
 		if exists, err := s.hasTable(ctx, source.name); err != nil {
 			return err
 		} else if exists {
@@ -277,7 +303,7 @@ func (s *loadSession) createRelations(ctx context.Context, includeIndexes bool) 
 func (s *loadSession) executeOnce(ctx context.Context, sql string) error {
 	return s.retry(ctx, sql, func() error {
 		_, err := queryRows(ctx, s.connection, sql)
-		if code := sqlclient.GetSQLState(err); code == pgerrcode.DuplicateTable || code == pgerrcode.UniqueViolation {
+		if code := sqlclient.GetSQLState(err); code == pgerrcode.DuplicateTable || code == pgerrcode.DuplicateObject || code == pgerrcode.UniqueViolation {
 			return nil
 		}
 		return err

@@ -29,7 +29,7 @@ const (
 // importTables fills Ordex's tables, together with the other shards. It sends one table at a time, but
 // does not wait for its build, so that no core idles between two phases.
 func (l *loader) importTables(ctx context.Context) error {
-	sources := listTableSources(l.shop)
+	sources := l.listSources()
 	var totalRowCount int64
 	for _, source := range sources {
 		totalRowCount += source.keyCount * source.rowsPerKey

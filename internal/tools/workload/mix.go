@@ -20,13 +20,16 @@ const (
 	operationSetStatus
 	operationSetCreatedAt
 	operationDelete
+	// operationSoldOut is a checkout that found too little stock, and wrote nothing.
+	operationSoldOut
+	operationRestock
 	operationCount
 
 	readOperationCount = operationCheckout
 )
 
 var operationNames = [operationCount]string{
-	"newest", "next_page", "history", "seller_page", "checkout", "set_status", "set_created_at", "delete",
+	"newest", "next_page", "history", "seller_page", "checkout", "set_status", "set_created_at", "delete", "sold_out", "restock",
 }
 
 func (o operation) String() string { return operationNames[o] }
@@ -42,13 +45,17 @@ type mix struct {
 	// isUpdateHeavy makes most writes updates, which leave the size of the live data unchanged.
 	isUpdateHeavy bool
 	hasExports    bool
+	// isSale makes checkouts interactive, and lets them and the deletes change stock and balances.
+	isSale bool
 }
 
 var peakReadPercentages = [readOperationCount]int{operationNewest: 60, operationNextPage: 10, operationHistory: 25, operationSellerPage: 5}
 
 var mixes = map[string]mix{
 	"peak":        {readPercentages: peakReadPercentages, isSkewed: true, writesPerRead: 1.0 / 20},
+	"uniform":     {readPercentages: peakReadPercentages, writesPerRead: 1.0 / 20},
 	"export":      {readPercentages: peakReadPercentages, isSkewed: true, writesPerRead: 1.0 / 20, hasExports: true},
+	"sale":        {readPercentages: peakReadPercentages, isSkewed: true, writesPerRead: 1.0 / 12, isSale: true},
 	"update":      {readPercentages: peakReadPercentages, isSkewed: true, writesPerRead: 1, isUpdateHeavy: true},
 	"newest":      {readPercentages: [readOperationCount]int{operationNewest: 100}},
 	"next_page":   {readPercentages: [readOperationCount]int{operationNextPage: 100}},
@@ -88,6 +95,13 @@ func (m *mix) drawWrite(random *rand.Rand) operation {
 		return operationCheckout
 	}
 	return operationSetStatus + operation(random.IntN(3))
+}
+
+func (m *mix) getWriteStatements() []*statement {
+	if m.isSale {
+		return slices.Concat(writeStatements, saleStatements)
+	}
+	return writeStatements
 }
 
 func (m *mix) getReadStatements() []*statement {

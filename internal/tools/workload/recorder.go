@@ -19,6 +19,8 @@ type recorder struct {
 	mutex      sync.Mutex
 	result     *Result
 	operations [operationCount]*OperationResult
+	// interval has the operations since the last finishInterval. It is nil without RunOptions.OnInterval.
+	interval *Result
 }
 
 func newRecorder(options *RunOptions) *recorder {
@@ -30,14 +32,17 @@ func newRecorder(options *RunOptions) *recorder {
 	for kind := range operationCount {
 		r.operations[kind] = newOperationResult(toMilliseconds(r.getLimit(kind)))
 	}
+	if options.OnInterval != nil {
+		r.interval = newResult()
+	}
 	return r
 }
 
-// getLimit returns the latency limit. A write has none but the timeout.
+// getLimit returns the latency limit.
 func (r *recorder) getLimit(kind operation) time.Duration {
 	switch {
 	case !kind.isRead():
-		return r.options.Timeout
+		return r.options.WriteLimit
 	case pageQueries[kind].isJoin:
 		return r.options.JoinLimit
 	default:
@@ -66,12 +71,26 @@ func (r *recorder) record(kind operation, scheduledTime, latency time.Duration, 
 	}
 	r.operations[kind].add(counts)
 	r.operations[kind].Latency.record(latency)
+	if r.interval != nil {
+		result := r.interval.getOperation(kind.String(), r.operations[kind].LimitMilliseconds)
+		result.add(counts)
+		result.Latency.record(latency)
+	}
 	second := r.result.getSecond(int((scheduledTime - r.options.Warmup) / time.Second))
 	if kind.isRead() {
 		second.Reads.add(counts)
 		second.ReadLatency.record(latency)
 	} else {
 		second.Writes.add(counts)
+	}
+}
+
+// recordRefusal counts an attempt in the second of its refusal.
+func (r *recorder) recordRefusal(now time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if measured := now - r.options.Warmup; measured >= 0 && measured < r.options.Duration {
+		r.result.getSecond(int(measured/time.Second)).RefusalCount++
 	}
 }
 
@@ -145,6 +164,17 @@ func (r *recorder) getSecond(index int) Second {
 	second.summarize(r.options.Rate == 0)
 	second.ReadLatency.Histogram = nil
 	return second
+}
+
+// finishInterval returns the interval, which lasted duration, and starts the next.
+func (r *recorder) finishInterval(duration time.Duration) *Result {
+	r.mutex.Lock()
+	result := r.interval
+	r.interval = newResult()
+	r.mutex.Unlock()
+	result.Mix, result.Seconds = r.options.Mix, duration.Seconds()
+	result.summarize()
+	return result
 }
 
 func (r *recorder) finish(startTime time.Time, duration time.Duration) *Result {

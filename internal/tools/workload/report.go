@@ -27,10 +27,13 @@ func (r *Result) WriteReport(output io.Writer) {
 	}
 	_ = table.Flush()
 
-	fmt.Fprintf(output, "\nGoodput %.0f/s of %.0f reads/s, %.0f writes/s; p99 within limits: %t; degraded seconds: %d; wrong answers: %d\n",
-		r.Goodput, r.ReadRate, r.WriteRate, r.IsWithinLimits, r.DegradedSecondCount, r.WrongAnswerCount)
+	fmt.Fprintf(output, "\nGoodput %.0f/s of %.0f reads/s, %.0f writes/s; p99 within limits: %t; degraded seconds: %d, with writes %d; wrong answers: %d\n",
+		r.Goodput, r.ReadRate, r.WriteRate, r.IsWithinLimits, r.DegradedSecondCount, r.DegradedWithWritesCount, r.WrongAnswerCount)
 	for _, client := range slices.Sorted(maps.Keys(r.Exports)) {
 		fmt.Fprintf(output, "Export, %s client: %s\n", client, r.Exports[client])
+	}
+	if r.AuditedOrderCount > 0 {
+		fmt.Fprintf(output, "Audit: stock and balances agree with %d orders\n", r.AuditedOrderCount)
 	}
 	if r.FreshnessCheckCount > 0 {
 		fmt.Fprintf(output, "Writes reread through another gateway: %d\n", r.FreshnessCheckCount)
@@ -49,10 +52,12 @@ func (r *Result) WriteReport(output io.Writer) {
 
 // String formats the second as one line of a timeline.
 func (s Second) String() string {
-	line := fmt.Sprintf("%4d s  reads %7d  slow %6d  errors %6d  p50 %8.2f ms  p99 %8.2f ms  writes %6d  errors %5d",
-		s.Index, s.Reads.Count, s.Reads.SlowCount, s.Reads.ErrorCount, s.ReadLatency.P50, s.ReadLatency.P99, s.Writes.Count, s.Writes.ErrorCount)
+	line := fmt.Sprintf("%4d s  reads %7d  slow %6d  errors %6d  p50 %8.2f ms  p99 %8.2f ms  writes %6d  slow %5d  errors %5d",
+		s.Index, s.Reads.Count, s.Reads.SlowCount, s.Reads.ErrorCount, s.ReadLatency.P50, s.ReadLatency.P99, s.Writes.Count, s.Writes.SlowCount, s.Writes.ErrorCount)
 	if s.IsDegraded {
 		line += "  DEGRADED"
+	} else if s.IsDegradedWithWrites() {
+		line += "  WRITES MISSED"
 	}
 	return line
 }

@@ -27,13 +27,17 @@ type Result struct {
 	Writes Counts `json:"writes"`
 	// Goodput counts the reads that were correct and within their latency limit.
 	Goodput float64 `json:"goodput_per_second"`
-	// ReadRate and WriteRate count the requests that succeeded, however slowly.
+	// ReadRate and WriteRate count the reads that succeeded and the transactions that committed, however slowly.
 	ReadRate  float64 `json:"reads_per_second"`
 	WriteRate float64 `json:"writes_per_second"`
-	// IsWithinLimits is set if the p99 of every page query is within its limit.
+	// IsWithinLimits is set if the p99 of every page query, and in a sale that of checkouts, is within its limit.
 	IsWithinLimits bool `json:"within_limits"`
 	// DegradedSecondCount counts the seconds in which more than 1% of the reads missed.
 	DegradedSecondCount int `json:"degraded_seconds"`
+	// DegradedWithWritesCount also counts those in which more than 1% of the writes missed.
+	DegradedWithWritesCount int `json:"degraded_seconds_with_writes"`
+	// AuditedOrderCount is the number of orders of a sale that agreed with the stock and the balances after the run.
+	AuditedOrderCount int64 `json:"audited_order_count,omitempty"`
 	// WrongAnswerCount includes the warmup. WrongAnswers describes the first few.
 	WrongAnswerCount     int64    `json:"wrong_answer_count"`
 	WrongAnswers         []string `json:"wrong_answers,omitempty"`
@@ -97,6 +101,8 @@ type Second struct {
 	Reads       Counts  `json:"reads"`
 	Writes      Counts  `json:"writes"`
 	ReadLatency Latency `json:"read_latency"`
+	// RefusalCount counts the attempts that got SQLSTATE 53000 in this second, whenever they were scheduled.
+	RefusalCount int64 `json:"refusal_count"`
 }
 
 // summarize also marks a closed loop's second without reads: all its connections were blocked.
@@ -105,11 +111,21 @@ func (s *Second) summarize(isClosedLoop bool) {
 	s.ReadLatency.summarize()
 }
 
+// IsDegradedWithWrites reports whether the second is degraded, or more than 1% of its writes missed.
+func (s *Second) IsDegradedWithWrites() bool { return s.IsDegraded || s.Writes.hasTooManyMisses() }
+
 func newResult() *Result {
 	return &Result{
 		Version: resultVersion, Operations: map[string]*OperationResult{}, Errors: map[string]*ErrorResult{},
 		Exports: map[ExportClient]ExportResult{},
 	}
+}
+
+func (r *Result) getOperation(name string, limitMilliseconds float64) *OperationResult {
+	if r.Operations[name] == nil {
+		r.Operations[name] = newOperationResult(limitMilliseconds)
+	}
+	return r.Operations[name]
 }
 
 func (r *Result) getSecond(index int) *Second {
@@ -131,6 +147,13 @@ func (r *Result) summarize() {
 			r.Writes.add(result.Counts)
 		}
 	}
+	if checkouts := r.Operations[operationCheckout.String()]; checkouts != nil && mixes[r.Mix].isSale {
+		r.IsWithinLimits = r.IsWithinLimits && !checkouts.hasTooManyMisses()
+	}
+	commitCount := r.Writes.Count - r.Writes.ErrorCount
+	if soldOut := r.Operations[operationSoldOut.String()]; soldOut != nil {
+		commitCount -= soldOut.Count
+	}
 	for _, result := range r.Errors {
 		result.Latency.summarize()
 	}
@@ -139,12 +162,15 @@ func (r *Result) summarize() {
 		if r.Timeline[index].IsDegraded {
 			r.DegradedSecondCount++
 		}
+		if r.Timeline[index].IsDegradedWithWrites() {
+			r.DegradedWithWritesCount++
+		}
 	}
 	r.IsWithinLimits = r.IsWithinLimits && r.Reads.Count > 0
 	if r.Seconds > 0 {
 		r.Goodput = float64(r.Reads.Count-r.Reads.GetMissCount()) / r.Seconds
 		r.ReadRate = float64(r.Reads.Count-r.Reads.ErrorCount) / r.Seconds
-		r.WriteRate = float64(r.Writes.Count-r.Writes.ErrorCount) / r.Seconds
+		r.WriteRate = float64(commitCount) / r.Seconds
 	}
 }
 
@@ -183,15 +209,14 @@ func (r *Result) add(other *Result) {
 	r.ReconnectCount += other.ReconnectCount
 	r.FailedReconnectCount += other.FailedReconnectCount
 	r.FreshnessCheckCount += other.FreshnessCheckCount
+	r.AuditedOrderCount += other.AuditedOrderCount
 	r.WrongAnswerCount += other.WrongAnswerCount
 	r.WrongAnswers = append(r.WrongAnswers, other.WrongAnswers...)
 	r.WrongAnswers = r.WrongAnswers[:min(len(r.WrongAnswers), maxExampleCount)]
 	for name, result := range other.Operations {
-		if r.Operations[name] == nil {
-			r.Operations[name] = newOperationResult(result.LimitMilliseconds)
-		}
-		r.Operations[name].add(result.Counts)
-		r.Operations[name].Latency.merge(result.Latency)
+		total := r.getOperation(name, result.LimitMilliseconds)
+		total.add(result.Counts)
+		total.Latency.merge(result.Latency)
 	}
 	for class, result := range other.Errors {
 		if r.Errors[class] == nil {
@@ -207,6 +232,7 @@ func (r *Result) add(other *Result) {
 		total := r.getSecond(index)
 		total.Reads.add(second.Reads)
 		total.Writes.add(second.Writes)
+		total.RefusalCount += second.RefusalCount
 		total.ReadLatency.merge(second.ReadLatency)
 	}
 }

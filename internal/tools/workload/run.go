@@ -23,7 +23,7 @@ type RunOptions struct {
 	PeerDSNs []string
 	// Balance pairs each connection with one to another gateway, of PeerDSNs if there are any, which takes
 	// over as the first becomes slower. It is off because it doubles the connections and hides a slow gateway
-	// from the result; set it to measure what an application's pool would see (journal/client-balancing.md).
+	// from the result; set it to measure what an application's pool would see (journal/decisions/client-balancing.md).
 	Balance bool
 	// Mix is one of ListMixes. The default is peak.
 	Mix string
@@ -32,6 +32,10 @@ type RunOptions struct {
 	Rate float64
 	// WriteRate, unless 0, replaces the writes per second that Mix gives an open loop.
 	WriteRate float64
+	// Surge raises both rates at the start of the measurement.
+	Surge Surge
+	// RetriesRefusals repeats a request at once after SQLSTATE 53000, until Timeout. Its latency includes all attempts.
+	RetriesRefusals bool
 	// ConnectionCount is 64 by default. An open loop opens WriteConnectionCount more for writes
 	// (by default a quarter as many), so that blocked writes do not delay reads.
 	ConnectionCount, WriteConnectionCount int
@@ -42,8 +46,8 @@ type RunOptions struct {
 	Shard     Shard
 	// Literal sends SQL text with the values inlined instead of prepared statements.
 	Literal bool
-	// PageLimit and JoinLimit are the latency limits, 20 and 50 ms by default.
-	PageLimit, JoinLimit time.Duration
+	// PageLimit, JoinLimit and WriteLimit are the latency limits, 20, 50 and 50 ms by default.
+	PageLimit, JoinLimit, WriteLimit time.Duration
 	// Timeout ends a request and its connection. The default is 10 s.
 	Timeout time.Duration
 	// MaxQueueDelay is how long an open-loop request waits for a free connection before it is
@@ -53,18 +57,23 @@ type RunOptions struct {
 	Seed uint64
 	// WriteLogPath, if set, records every write, for VerifyWrites.
 	WriteLogPath string
+	// SkipsAudit leaves AuditSale to the caller.
+	SkipsAudit bool
 
 	// OnMeasurementStart and OnMeasurementEnd are called at the bounds of Duration.
 	OnMeasurementStart, OnMeasurementEnd func()
 	// OnSecond receives each measured second, one second after its end.
 	OnSecond func(Second)
+	// OnInterval receives, after each Interval of Duration, the requests that ended in it. The result has no Errors and no Timeline.
+	OnInterval func(*Result)
+	Interval   time.Duration
 }
 
 func (o *RunOptions) normalize() error {
 	if len(o.DSNs) == 0 {
 		return errNoDSN
 	}
-	if min(o.Rate, o.WriteRate) < 0 || min(o.ConnectionCount, o.WriteConnectionCount) < 0 || min(o.Warmup, o.Duration, o.PageLimit, o.JoinLimit, o.Timeout, o.MaxQueueDelay) < 0 {
+	if min(o.Rate, o.WriteRate) < 0 || min(o.ConnectionCount, o.WriteConnectionCount) < 0 || min(o.Warmup, o.Duration, o.PageLimit, o.JoinLimit, o.WriteLimit, o.Timeout, o.MaxQueueDelay) < 0 {
 		return errors.New("the rate, connection counts, durations and limits must not be negative")
 	}
 	if o.Balance && len(o.DSNs)+len(o.PeerDSNs) < 2 {
@@ -74,8 +83,10 @@ func (o *RunOptions) normalize() error {
 	o.ConnectionCount = cmp.Or(o.ConnectionCount, 64)
 	o.WriteConnectionCount = cmp.Or(o.WriteConnectionCount, max(4, o.ConnectionCount/4))
 	o.Duration = cmp.Or(o.Duration, 10*time.Second)
+	o.Interval = cmp.Or(o.Interval, o.Duration)
 	o.PageLimit = cmp.Or(o.PageLimit, 20*time.Millisecond)
 	o.JoinLimit = cmp.Or(o.JoinLimit, 50*time.Millisecond)
+	o.WriteLimit = cmp.Or(o.WriteLimit, 50*time.Millisecond)
 	o.Timeout = cmp.Or(o.Timeout, 10*time.Second)
 	o.MaxQueueDelay = cmp.Or(o.MaxQueueDelay, time.Second)
 	o.Seed = cmp.Or(o.Seed, rand.Uint64())
@@ -110,9 +121,13 @@ func Run(ctx context.Context, options RunOptions) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	d.shop, err = OpenShop(ctx, options.DSNs[0])
+	var hasSale bool
+	d.shop, hasSale, err = openShop(ctx, options.DSNs[0])
 	if err != nil {
 		return nil, err
+	}
+	if d.mix.isSale && !hasSale {
+		return nil, ErrNoSale
 	}
 	ctx, closeConnections := context.WithCancelCause(ctx)
 	defer closeConnections(nil)
@@ -130,12 +145,22 @@ func Run(ctx context.Context, options RunOptions) (*Result, error) {
 		d.clock.start = d.clock.start.Add(options.StartTime.Sub(d.clock.start))
 	}
 	d.writer = &writer{shop: d.shop, shard: options.Shard, clock: d.clock, log: log, abortRun: closeConnections, reservedIDs: map[int64]struct{}{}}
+	if d.mix.isSale {
+		d.writer.restocker = &restocker{}
+	}
 	d.recorder = newRecorder(&d.options)
 	result := d.run(ctx, workers)
 	if cause := context.Cause(ctx); errors.Is(cause, errWriteLog) {
 		return result, errors.Join(cause, log.close())
 	}
-	return result, log.close()
+	if d.mix.isSale && !options.SkipsAudit && options.Shard.Index == 0 && ctx.Err() == nil {
+		result.AuditedOrderCount, err = auditSale(ctx, options.DSNs, d.shop)
+		if errors.Is(err, ErrWrongAnswer) {
+			d.recorder.recordWrongAnswer(err)
+			err = nil
+		}
+	}
+	return result, errors.Join(err, log.close())
 }
 
 func newGateways(dsns []string) (gateways []*gateway) {
@@ -176,12 +201,12 @@ func (d *driver) createWorkers() []*worker {
 	options, writesPerRead, readStatements := &d.options, d.mix.writesPerRead, d.mix.getReadStatements()
 	switch {
 	case options.Rate > 0:
-		addWorkers(options.ConnectionCount, newSchedule(options.Rate, newRandom()), 0, readStatements)
+		addWorkers(options.ConnectionCount, newSchedule(options, options.Rate, newRandom()), 0, readStatements)
 		if writeRate := cmp.Or(options.WriteRate, options.Rate*writesPerRead); writeRate > 0 {
-			addWorkers(options.WriteConnectionCount, newSchedule(writeRate, newRandom()), 1, writeStatements)
+			addWorkers(options.WriteConnectionCount, newSchedule(options, writeRate, newRandom()), 1, d.mix.getWriteStatements())
 		}
 	case writesPerRead > 0:
-		addWorkers(options.ConnectionCount, nil, writesPerRead/(1+writesPerRead), slices.Concat(readStatements, writeStatements))
+		addWorkers(options.ConnectionCount, nil, writesPerRead/(1+writesPerRead), slices.Concat(readStatements, d.mix.getWriteStatements()))
 	default:
 		addWorkers(options.ConnectionCount, nil, 0, readStatements)
 	}
@@ -226,6 +251,9 @@ func (d *driver) run(ctx context.Context, workers []*worker) *Result {
 			group.Go(func() { d.repeatExport(exportContext, exportClient, index) })
 		}
 	}
+	if d.options.OnInterval != nil {
+		group.Go(func() { d.reportIntervals(ctx) })
+	}
 	measuredDuration := d.observeMeasurement(ctx)
 	stopExports()
 	group.Wait()
@@ -256,6 +284,15 @@ func (d *driver) observeMeasurement(ctx context.Context) time.Duration {
 		options.OnMeasurementEnd()
 	}
 	return measuredDuration
+}
+
+func (d *driver) reportIntervals(ctx context.Context) {
+	startTime, interval := d.options.Warmup, d.options.Interval
+	for dueTime := startTime + interval; dueTime <= d.getEnd() && d.clock.sleepUntil(ctx, dueTime); dueTime += interval {
+		now := d.clock.getElapsed()
+		d.options.OnInterval(d.recorder.finishInterval(now - startTime))
+		startTime = now
+	}
 }
 
 // repeatExport runs exports of one client type back to back until ctx ends.

@@ -36,22 +36,33 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 	return wait.Sleep(ctx, duration) == nil
 }
 
+// Surge multiplies the rates of an open loop by Factor, for Duration.
+type Surge struct {
+	Factor   float64
+	Duration time.Duration
+}
+
 // schedule is a Poisson process of send times. Free connections claim them in order, so it acts
 // as the queue of an open loop without a dispatcher.
 type schedule struct {
+	options         *RunOptions
 	mutex           sync.Mutex
 	random          *rand.Rand
 	meanNanoseconds float64
 	nextNanoseconds float64
 }
 
-func newSchedule(ratePerSecond float64, random *rand.Rand) *schedule {
-	return &schedule{random: random, meanNanoseconds: float64(time.Second) / ratePerSecond}
+func newSchedule(options *RunOptions, ratePerSecond float64, random *rand.Rand) *schedule {
+	return &schedule{options: options, random: random, meanNanoseconds: float64(time.Second) / ratePerSecond}
 }
 
 func (s *schedule) claim() time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.nextNanoseconds += s.random.ExpFloat64() * s.meanNanoseconds
+	gapNanoseconds := s.random.ExpFloat64() * s.meanNanoseconds
+	if measured := time.Duration(s.nextNanoseconds) - s.options.Warmup; measured >= 0 && measured < s.options.Surge.Duration {
+		gapNanoseconds /= s.options.Surge.Factor
+	}
+	s.nextNanoseconds += gapNanoseconds
 	return time.Duration(s.nextNanoseconds)
 }

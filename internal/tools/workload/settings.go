@@ -26,11 +26,16 @@ type settings struct {
 	shop.Parameters
 	version int64
 	// batchSize fixes the bounds of the load's transactions, so that a load can be resumed. It is 0 for an import.
-	batchSize    int64
+	batchSize int64
+	// hasSale is 1 once the sale's tables and foreign keys are complete.
+	hasSale      int64
 	loadedShards map[Shard]bool
 }
 
-const loadedShardPrefix = "loaded_shard_"
+const (
+	loadedShardPrefix = "loaded_shard_"
+	saleSetting       = "has_sale"
+)
 
 func (s *settings) getFields() map[string]*int64 {
 	return map[string]*int64{
@@ -72,6 +77,7 @@ func readSettings(ctx context.Context, connection *pgconn.PgConn) (settings, err
 		return result, fmt.Errorf("read shop_settings: %w", err)
 	}
 	fields := result.getFields()
+	fields[saleSetting] = &result.hasSale
 	for _, values := range rows {
 		var shard Shard
 		if field := fields[string(values[0])]; field != nil {
@@ -97,17 +103,23 @@ func queryRows(ctx context.Context, connection *pgconn.PgConn, sql string) ([][]
 
 // OpenShop returns the generator of the data that a database holds.
 func OpenShop(ctx context.Context, dsn string) (*shop.Shop, error) {
+	s, _, err := openShop(ctx, dsn)
+	return s, err
+}
+
+func openShop(ctx context.Context, dsn string) (s *shop.Shop, hasSale bool, err error) {
 	connection, err := connect(ctx, dsn)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer connection.Close(ctx)
 	stored, err := readSettings(ctx, connection)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	if !stored.isLoaded() {
-		return nil, errors.New("the shop is not fully loaded: run 'ordex workload init' again, or wait for its other shards")
+		return nil, false, errors.New("the shop is not fully loaded: run 'ordex workload init' again, or wait for its other shards")
 	}
-	return shop.New(stored.Parameters)
+	s, err = shop.New(stored.Parameters)
+	return s, stored.hasSale == 1, err
 }

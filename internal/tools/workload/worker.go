@@ -6,6 +6,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 	"ordex.invalid/ordex.git/internal/tools/workload/shop"
 )
 
@@ -99,17 +102,42 @@ func (w *worker) sendRequest(scheduledTime time.Duration) (operation, error) {
 	if w.random.Float64() < w.writeProbability {
 		kind = w.mix.drawWrite(w.random)
 	}
+	if w.clock.getElapsed()-scheduledTime > w.options.MaxQueueDelay {
+		return kind, errDropped
+	}
+	for {
+		sentKind, err := w.sendAttempt(kind)
+		if sqlclient.GetSQLState(err) != pgerrcode.InsufficientResources {
+			return sentKind, err
+		}
+		now := w.clock.getElapsed()
+		w.recorder.recordRefusal(now)
+		if !w.options.RetriesRefusals || now >= min(scheduledTime+w.options.Timeout, w.getEnd()) {
+			return sentKind, err
+		}
+	}
+}
+
+func (w *worker) sendAttempt(kind operation) (operation, error) {
 	sendTime := w.clock.getElapsed()
 	c := w.chooseConnection(sendTime)
-	if c.isBroken || sendTime-scheduledTime > w.options.MaxQueueDelay {
+	if c.isBroken {
 		return kind, errDropped
 	}
 	if kind.isRead() {
 		return kind, w.readPage(c, w.drawPageRequest(kind, sendTime), sendTime)
 	}
-	write := w.writer.chooseWrite(kind, w.random)
 	c.setTimeout(w.clock.start.Add(sendTime), w.options.Timeout)
+	if w.writer.isSale() {
+		if quantity := w.writer.restocker.claimRestock(sendTime); quantity > 0 {
+			return operationRestock, w.writer.runRestock(c.client, quantity)
+		}
+	}
+	write := w.writer.chooseWrite(kind, w.random)
 	err := w.writer.execute(c.client, &write)
+	if errors.Is(err, errSoldOut) {
+		return operationSoldOut, nil
+	}
 	if err == nil {
 		select {
 		case w.writtenCustomerIDs <- write.order.CustomerID:

@@ -92,7 +92,7 @@ func TestConcurrentShardsAgreeWithPostgres(t *testing.T) {
 		require.NoError(t, result.GetWrongAnswerError())
 		require.Empty(t, result.Errors)
 	}
-	require.Len(t, results[0].Operations, int(operationCount))
+	require.Len(t, results[0].Operations, int(operationDelete)+1)
 	require.InEpsilon(t, 1200, results[0].Reads.Count, 0.15)
 
 	resultPath := filepath.Join(directory, "result.json")
@@ -181,8 +181,11 @@ func TestDegradedSeconds(t *testing.T) {
 		}
 	}
 	r.record(operationNewest, 4*time.Second, time.Millisecond, errDropped)
+	r.record(operationCheckout, time.Second, 50*time.Millisecond, nil)
+	r.record(operationCheckout, 3*time.Second, 51*time.Millisecond, nil)
 	result := r.finish(time.Now(), 4*time.Second)
 	require.Equal(t, 2, result.DegradedSecondCount)
+	require.Equal(t, 3, result.DegradedWithWritesCount)
 	require.Equal(t, Counts{Count: 301, ErrorCount: 1, SlowCount: 3}, result.Reads)
 	require.InDelta(t, 297.0/4, result.Goodput, 1e-9)
 	require.False(t, result.IsWithinLimits)

@@ -26,6 +26,8 @@ type writer struct {
 	clock    clock
 	log      *writeLog // nil if writes are not recorded
 	abortRun context.CancelCauseFunc
+	// restocker is nil outside a sale.
+	restocker *restocker
 
 	byCustomer, bySeller expectationTable
 
@@ -59,6 +61,9 @@ func (w *writer) chooseWrite(kind operation, random *rand.Rand) write {
 	}
 	if id == 0 {
 		kind, id = operationCheckout, w.allocateTimestamp()
+		if w.isSale() {
+			id += shop.SaleIDOffset
+		}
 	}
 	w.reservedIDs[id] = struct{}{}
 
@@ -117,14 +122,20 @@ func (w *writer) execute(c *client, write *write) error {
 		return err
 	}
 	w.setExpectation(&write.order, write.state, unknownSince)
-	expectedRowCount := w.queueStatements(c, write)
-	rowCount, err := c.execute(rejectRow)
-	if err == nil && rowCount != expectedRowCount {
-		return newWrongAnswer(fmt.Sprintf("%s of order %d affected %d rows; expected %d", write.operation, write.order.ID, rowCount, expectedRowCount))
+	var err error
+	if w.isSale() && write.operation == operationCheckout {
+		err = w.runSaleCheckout(c, &write.order)
+	} else {
+		err = c.executeWrites(w.queueStatements(c, write))
+	}
+	if errors.Is(err, ErrWrongAnswer) {
+		return fmt.Errorf("%s of order %d: %w", write.operation, write.order.ID, err)
 	}
 	w.recordOutcome(write, err)
 	return err
 }
+
+func (w *writer) isSale() bool { return w.restocker != nil }
 
 func (w *writer) queueStatements(c *client, write *write) (rowCount int64) {
 	var values [shop.MaxLineCount * 5]argument
@@ -140,18 +151,21 @@ func (w *writer) queueStatements(c *client, write *write) (rowCount int64) {
 		c.queue(beginStatement)
 		c.queue(deleteLineItemsStatement, id)
 		c.queue(deleteOrderStatement, id)
+		if w.isSale() {
+			rowCount = w.queueRefund(c, order)
+		}
 	default:
 		c.queue(beginStatement)
 		c.queue(insertOrderStatement, appendOrderValues(values[:0], order)...)
 		c.queue(insertLineItemsStatements[order.LineCount-1], appendLineItemValues(values[:0], w.shop, order.ID)...)
 	}
 	c.queue(commitStatement)
-	return 1 + int64(order.LineCount)
+	return rowCount + 1 + int64(order.LineCount)
 }
 
 func (w *writer) recordOutcome(write *write, err error) {
 	state := write.state
-	if code := sqlclient.GetSQLState(err); err != nil && (code == "" || code == pgerrcode.StatementCompletionUnknown) {
+	if code := sqlclient.GetSQLState(err); err != nil && !errors.Is(err, errSoldOut) && (code == "" || code == pgerrcode.StatementCompletionUnknown) {
 		return // the order stays reserved
 	}
 	// A failed checkout or delete must have had no effect. The state before a failed update is not known.

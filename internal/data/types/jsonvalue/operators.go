@@ -37,10 +37,8 @@ func (t *containmentTest) contains(whole, part Value) bool {
 	switch kind := whole.GetKind(); {
 	case kind != part.GetKind() || t.readBytes > maxReadBytes:
 		return false
-	case kind == Number:
-		return bytes.Equal(trimFraction(whole), trimFraction(part))
 	case kind < Array:
-		return bytes.Equal(whole, part)
+		return bytes.Equal(whole.GetCanonicalScalar(), part.GetCanonicalScalar())
 	}
 	for key, value := range part.Members() {
 		if !t.containsMember(whole, key, value) {
@@ -48,6 +46,14 @@ func (t *containmentTest) contains(whole, part Value) bool {
 		}
 	}
 	return true
+}
+
+// GetCanonicalScalar returns the same text for all equal scalars of jsonb.
+func (v Value) GetCanonicalScalar() []byte {
+	if v.GetKind() == Number {
+		return trimFraction(v)
+	}
+	return v
 }
 
 // trimFraction removes the trailing zeros, in which alone equal normalized numbers differ.

@@ -55,6 +55,7 @@ const (
 	// Entries are aligned, which frees the low bits of a position.
 	alignmentBits   = 4
 	alignmentMask   = 1<<alignmentBits - 1
+	slotPatternMask = math.MaxUint64&^positionMask | alignmentMask
 	hashMultiplier  = 0x9e3779b97f4a7c15
 	indexClockCount = 1024
 )
@@ -67,8 +68,11 @@ type Hash struct {
 	Variant uint64
 }
 
-// getVariantBits returns what a slot holds of the variant, so that a lookup rarely loads another variant.
-func (h Hash) getVariantBits() uint64 { return h.Variant * hashMultiplier >> (64 - alignmentBits) }
+// getSlotPattern returns the bits of slotPatternMask in the slot of an entry. With those of the variant, a lookup
+// rarely loads another variant.
+func (h Hash) getSlotPattern() uint64 {
+	return h.PrefixHash&^positionMask | h.Variant*hashMultiplier>>(64-alignmentBits)
+}
 
 // Key identifies a read.
 type Key struct {
@@ -138,75 +142,97 @@ func (c *Cache) getStripe(prefixHash uint64) *stripe {
 
 func hasTag(slot, prefixHash uint64) bool { return slot != 0 && (slot^prefixHash)>>positionBits == 0 }
 
-// PrefetchCount is the number of lookups that Prefetch overlaps.
-const PrefetchCount = 32
-
-// Prefetch loads the buckets and entries of later Gets into the CPU cache, so that their misses overlap.
-func (c *Cache) Prefetch(hashes []Hash) {
-	for _, hash := range hashes {
-		prefetch.Value(c.getBucket(hash.PrefixHash))
+// LoadBuckets loads the buckets of later Locates into the CPU cache. Nearly each misses the TLB, and such misses
+// overlap only if few instructions separate them. The result keeps the loads from being removed.
+//
+//go:noinline
+func (c *Cache) LoadBuckets(prefixHashes []uint64) (checksum uint64) {
+	for _, prefixHash := range prefixHashes {
+		checksum += c.getBucket(prefixHash).slots[0].Load()
 	}
-	for _, hash := range hashes {
-		b := c.getBucket(hash.PrefixHash)
-		for i := range b.slots {
-			if entry := c.findEntry(b.slots[i].Load(), hash); entry != nil {
-				prefetch.Slice(entry[:min(len(entry), prefetchedEntryBytes)])
-				break
-			}
-		}
-	}
+	return checksum
 }
 
-// findEntry returns the log from the position in slot on, or nil if the slot is of another hash or the entry was evicted.
-func (c *Cache) findEntry(slot uint64, hash Hash) []byte {
-	if !hasTag(slot, hash.PrefixHash) || slot&alignmentMask != hash.getVariantBits() {
-		return nil
-	}
-	position := slot & positionMask &^ alignmentMask
-	holder := c.segments[position/segmentBytes%uint64(len(c.segments))].Load()
-	if holder.number != position/segmentBytes {
-		return nil
-	}
-	return holder.data[position%segmentBytes:]
-}
+// Candidate is the log from the first entry that may answer a read on, or nil. It was valid when it was found.
+type Candidate []byte
 
-// Get returns the value that a read of key at timestamp would give, or nil. timestamp belongs to a
-// snapshot that was handed out. The value must not be modified, and should be copied, since a
-// reference to it retains a whole segment.
-func (c *Cache) Get(key *Key, timestamp uint64) []byte {
-	b := c.getBucket(key.PrefixHash)
+// Locate returns the candidate for a read with hash, and starts loading it. Locating a run of keys before
+// reading any overlaps their misses.
+func (c *Cache) Locate(hash Hash) Candidate {
+	b, pattern := c.getBucket(hash.PrefixHash), hash.getSlotPattern()
 	for i := range b.slots {
-		if entryTimestamp, value := c.readSlot(b.slots[i].Load(), key); value != nil && entryTimestamp <= timestamp {
-			return value
+		if slot := b.slots[i].Load(); slot&slotPatternMask == pattern {
+			if entry := c.findEntry(slot); entry != nil {
+				prefetch.Slice(entry[:min(len(entry), prefetchedEntryBytes)])
+				return entry
+			}
 		}
 	}
 	return nil
 }
 
-// readSlot returns the entry of slot if that is a valid entry for key.
-func (c *Cache) readSlot(slot uint64, key *Key) (timestamp uint64, value []byte) {
-	entry := c.findEntry(slot, key.Hash)
-	if entry == nil {
-		return 0, nil
+// findEntry returns the log from the position in slot on, or nil if the slot is empty or the entry was evicted.
+func (c *Cache) findEntry(slot uint64) []byte {
+	position := slot &^ slotPatternMask
+	holder := c.segments[position/segmentBytes%uint64(len(c.segments))].Load()
+	if slot == 0 || holder.number != position/segmentBytes {
+		return nil
 	}
-	timestamp = binary.LittleEndian.Uint64(entry)
+	return holder.data[position%segmentBytes:]
+}
+
+// Get returns the value that a read of key at timestamp would give, or nil. timestamp belongs to a snapshot that
+// was handed out before Locate returned candidate. The value must not be modified, and should be copied, since a
+// reference to it retains a whole segment.
+func (c *Cache) Get(candidate Candidate, key *Key, timestamp uint64) []byte {
+	if value := c.readEntry(candidate, key, timestamp); value != nil || candidate == nil {
+		return value
+	}
+	// Keys with a common prefix have the same pattern.
+	b, pattern := c.getBucket(key.PrefixHash), key.getSlotPattern()
+	for i := range b.slots {
+		if slot := b.slots[i].Load(); slot&slotPatternMask == pattern {
+			if value := c.readEntry(c.findEntry(slot), key, timestamp); value != nil {
+				return value
+			}
+		}
+	}
+	return nil
+}
+
+// readEntry returns the value of entry, which may be nil, if that is valid for key at timestamp.
+func (c *Cache) readEntry(entry []byte, key *Key, timestamp uint64) []byte {
+	if len(entry) < entryHeaderBytes {
+		return nil
+	}
+	entryTimestamp := binary.LittleEndian.Uint64(entry)
 	startLimit := entryHeaderBytes + int(binary.LittleEndian.Uint16(entry[16:]))
 	endLimit := startLimit + int(binary.LittleEndian.Uint16(entry[18:]))
-	if binary.LittleEndian.Uint64(entry[8:]) != key.Variant || c.indexWrites[key.IndexID%indexClockCount].Load() > timestamp ||
+	if entryTimestamp > timestamp || binary.LittleEndian.Uint64(entry[8:]) != key.Variant || !c.IsIndexUnchanged(key.IndexID, entryTimestamp) ||
 		!bytes.Equal(entry[entryHeaderBytes:startLimit], key.Start) || !bytes.Equal(entry[startLimit:endLimit], key.End) {
-		return 0, nil
+		return nil
 	}
-	return timestamp, entry[endLimit:][:binary.LittleEndian.Uint16(entry[20:])]
+	return entry[endLimit:][:binary.LittleEndian.Uint16(entry[20:])]
 }
 
 // IsUnchanged reports true only if no observed commit after timestamp has written the prefix.
 func (c *Cache) IsUnchanged(indexID uint32, prefixHash, timestamp uint64) bool {
+	return c.IsPrefixUnchanged(prefixHash, timestamp) && c.IsIndexUnchanged(indexID, timestamp)
+}
+
+// IsIndexUnchanged is IsUnchanged for the commits that name whole indexes.
+func (c *Cache) IsIndexUnchanged(indexID uint32, timestamp uint64) bool {
+	return c.indexWrites[indexID%indexClockCount].Load() <= timestamp
+}
+
+// IsPrefixUnchanged is IsUnchanged for the commits that name prefixes.
+func (c *Cache) IsPrefixUnchanged(prefixHash, timestamp uint64) bool {
 	b := c.getBucket(prefixHash)
 	// ObserveCommit stores these two words in the opposite order.
 	if last := b.lastWrite.Load(); hasTag(last, prefixHash) && last&positionMask > timestamp {
 		return false
 	}
-	return max(b.otherWrite.Load(), c.indexWrites[indexID%indexClockCount].Load()) <= timestamp
+	return b.otherWrite.Load() <= timestamp
 }
 
 // RecordMiss counts a miss of key, and reports whether the key should be given to Put.
@@ -233,7 +259,7 @@ func (c *Cache) Put(key *Key, timestamp uint64, valueParts ...[]byte) {
 	if entryBytes > MaxEntryBytes {
 		return
 	}
-	if c.Get(key, math.MaxUint64) != nil || !c.IsUnchanged(key.IndexID, key.PrefixHash, timestamp) {
+	if c.Get(c.Locate(key.Hash), key, math.MaxUint64) != nil || !c.IsUnchanged(key.IndexID, key.PrefixHash, timestamp) {
 		return
 	}
 	position, entry := c.allocate((entryBytes + alignmentMask) &^ alignmentMask)
@@ -262,7 +288,7 @@ func (c *Cache) publish(key *Key, timestamp, position uint64) {
 			oldest = &b.slots[i]
 		}
 	}
-	oldest.Store(key.PrefixHash&^positionMask | position | key.getVariantBits())
+	oldest.Store(key.getSlotPattern() | position)
 }
 
 // allocate returns the position of a new entry and an empty slice with capacity for it.

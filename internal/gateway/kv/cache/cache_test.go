@@ -33,7 +33,7 @@ func TestHitsMatchHistory(t *testing.T) {
 	cache.ObserveGap(latest.Load())
 	readRandomRow := func(random *rand.Rand) bool {
 		row, timestamp := random.IntN(rowCount), latest.Load()-uint64(random.IntN(1<<random.IntN(8)))
-		value := cache.Get(makeKey(row), timestamp)
+		value := cache.findValue(makeKey(row), timestamp)
 		if value == nil {
 			cache.Put(makeKey(row), timestamp, []byte(getValue(row, timestamp)))
 			return true
@@ -74,14 +74,14 @@ func TestKeysOfOnePrefixStayDistinct(t *testing.T) {
 		{Start: []byte("ab")}, {Start: []byte("a"), End: []byte("b")}, {Start: []byte("ab"), Hash: Hash{Variant: 1}}, {Start: []byte("ac")},
 	}
 	for i, key := range keys {
-		require.Nil(t, cache.Get(key, 1))
+		require.Nil(t, cache.findValue(key, 1))
 		cache.Put(key, 1, []byte("value"), []byte{byte(i)})
 	}
 	for i, key := range keys {
-		require.Equal(t, append([]byte("value"), byte(i)), cache.Get(key, 1))
+		require.Equal(t, append([]byte("value"), byte(i)), cache.findValue(key, 1))
 	}
 	cache.Put(makeKey(1), 1, make([]byte, MaxEntryBytes))
-	require.Nil(t, cache.Get(makeKey(1), 1))
+	require.Nil(t, cache.findValue(makeKey(1), 1))
 }
 
 func TestFullCacheAdmitsOnlyHotKeys(t *testing.T) {
@@ -118,4 +118,25 @@ func TestIsUnchangedSeparatesPrefixesOfOneBucket(t *testing.T) {
 	require.False(t, cache.IsUnchanged(1, first, 9))
 	require.False(t, cache.IsUnchanged(1, second, 11))
 	require.True(t, cache.IsUnchanged(1, third, 10))
+}
+
+func (c *Cache) findValue(key *Key, timestamp uint64) []byte {
+	return c.Get(c.Locate(key.Hash), key, timestamp)
+}
+
+func TestKeysWithOnePrefixHaveSeparateEntries(t *testing.T) {
+	cache := New(MinSizeBytes)
+	makeSibling := func(suffix byte) *Key {
+		key := makeKey(1)
+		key.Start = append(key.Start, suffix)
+		return key
+	}
+	require.Nil(t, cache.Locate(Hash{}), "an empty slot has the pattern of the zero hash")
+	for suffix := range byte(3) {
+		cache.Put(makeSibling(suffix), 1, []byte{suffix})
+	}
+	for suffix := range byte(3) {
+		require.Equal(t, []byte{suffix}, cache.findValue(makeSibling(suffix), 1))
+	}
+	require.Nil(t, cache.findValue(makeSibling(3), 1))
 }

@@ -51,6 +51,7 @@ type StoreConnection struct {
 	// replyCount replies have arrived in burstCount bursts since the monitor's last review.
 	replyCount, burstCount int
 	health                 healthState
+	stalls                 stallRate
 }
 
 // send writes requests with one system call, after setting their IDs. handles is parallel to requests.

@@ -14,12 +14,16 @@ import (
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/readwire"
+	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
 
 // Dispatcher owns the read connections of a process. It is safe for concurrent use.
 type Dispatcher struct {
 	*route.Cluster
+	// StoreWaits has the time that each page request spent at its store, which excludes the network.
+	StoreWaits wait.Meter
+
 	minHedgeDelay              time.Duration
 	pageRequests, bulkRequests *readQueue
 	monitor                    *monitor
@@ -79,6 +83,15 @@ func (d *Dispatcher) getQueue(isBulk bool) *readQueue {
 // SubmitPageRequests queues a copy of requests. lastRound belongs to the calling session.
 func (d *Dispatcher) SubmitPageRequests(lastRound *uint64, requests *RequestQueue) {
 	d.pageRequests.submit(lastRound, requests)
+}
+
+// SubmitUrgentRequests is SubmitPageRequests, but a narrow batch does not wait for other sessions.
+func (d *Dispatcher) SubmitUrgentRequests(lastRound *uint64, requests *RequestQueue) {
+	if len(requests.entries) > maxNarrowRequestCount {
+		d.pageRequests.submit(lastRound, requests)
+	} else {
+		d.pageRequests.submitUrgently(requests)
+	}
 }
 
 // RequireSnapshot schedules a flush that sends the deferred snapshot call. lastRound belongs to the calling session.

@@ -31,7 +31,7 @@ const (
 //	healthy     all             slow start has restored all shares
 //	stalled     none            it is silent for the hedge delay        it answers: to its previous state
 //	avoided     probes          a stall lasts, or a connection breaks   probes are timely: to suspended
-//	suspended   none            it stays slower than the other stores   a random time has passed
+//	suspended   none            it is slower or stalls more than others  a random time has passed
 //	slow start  1, 2, 4 shares  its suspension ends
 //
 // A slow store loses all reads of some gateways instead of some reads of all. That spares it their exchanges
@@ -81,6 +81,10 @@ func (s *StoreConnection) endStallLocked(now monotonic.Instant) {
 	if s.health.stallTime != 0 && now-s.health.stallTime < maxStallTime {
 		s.store.Health.CompareAndSwap(route.Stalled, route.Healthy)
 	}
+	// A stall that ends within another hedge delay has cost no more than its hedges.
+	if s.health.stallTime != 0 && now-s.health.stallTime >= s.dispatcher.monitor.getHedgeDelay() {
+		s.stalls.stallCount++
+	}
 	s.health.stallTime = 0
 }
 
@@ -102,7 +106,13 @@ func (s *StoreConnection) suspendLocked(now monotonic.Instant) {
 	s.latency = 0
 }
 
-// reviewSharesLocked runs once per reviewInterval.
+// reviewLocked runs once per reviewInterval.
+func (s *StoreConnection) reviewLocked(now monotonic.Instant, maxLatency time.Duration, usualStallRate float64) {
+	s.stalls.endReview(s.burstCount)
+	s.reviewSharesLocked(now, s.burstCount > 0 && s.latency > maxLatency || s.stalls.isFarAbove(usualStallRate))
+	s.burstCount, s.replyCount = 0, 0
+}
+
 func (s *StoreConnection) reviewSharesLocked(now monotonic.Instant, isSlow bool) {
 	switch {
 	case now < s.health.resumeTime:

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,8 @@ type monitor struct {
 	medianLatency         atomic.Pointer[storeLatency]
 	// answeredSendTime is about the latest instant at which a request was sent that has had its reply.
 	answeredSendTime atomic.Int64
+	// lastReplyTime is that of any store. Until drainEndTime, the gateway's link delivers the backlog of a stall.
+	lastReplyTime, drainEndTime atomic.Int64
 
 	nextCheckTime monotonic.Instant
 	// lastSuspicionTime is when a store was last taken for silent although no other had answered.
@@ -50,6 +53,10 @@ func newMonitor(dispatcher *Dispatcher) *monitor {
 }
 
 func (m *monitor) getHedgeDelay() time.Duration { return time.Duration(m.hedgeDelayNanoseconds.Load()) }
+
+func (m *monitor) getAnsweredSendTime() monotonic.Instant {
+	return monotonic.Instant(m.answeredSendTime.Load())
+}
 
 func (m *monitor) setHedgeDelay(delay time.Duration) {
 	delay = max(delay, m.dispatcher.minHedgeDelay)
@@ -70,18 +77,21 @@ func (m *monitor) run() {
 		case <-ctx.Done():
 			return
 		case <-m.wake:
-			m.runUntilIdle()
+			m.runUntilIdle(ctx, m.checkStores)
 		}
 	}
 }
 
-func (m *monitor) runUntilIdle() {
+// runUntilIdle returns only after a check without pending requests, since a stall of this process can exceed monitorIdleTime.
+func (m *monitor) runUntilIdle(ctx context.Context, checkStores func(now monotonic.Instant) (hasPending bool)) {
 	now := monotonic.Now()
-	for lastActiveTime := now; now-lastActiveTime < monitorIdleTime && m.dispatcher.Context().Err() == nil; {
-		hasPending := m.checkStores(now)
+	for lastActiveTime := now; ctx.Err() == nil; {
+		hasPending := checkStores(now)
 		hasActivity := m.hasActivity.Swap(false)
 		if hasActivity || hasPending {
 			lastActiveTime = now
+		} else if now-lastActiveTime >= monitorIdleTime {
+			return
 		}
 		wakeTime := max(m.nextCheckTime, monotonic.Now()+minMonitorInterval)
 		time.Sleep(wakeTime - monotonic.Now())
@@ -131,17 +141,21 @@ func (m *monitor) checkPending(s *StoreConnection, now monotonic.Instant) bool {
 	if s.isBulk {
 		maxSilence, overdueSendTime = max(bulkSilence, maxSilence), now
 	}
-	silenceStart := max(s.lastReplyTime, s.activationTime)
+	silenceStart, drainEndTime := max(s.lastReplyTime, s.activationTime), monotonic.Instant(m.drainEndTime.Load())
 	switch silence := now - silenceStart; {
 	case silence > m.dispatcher.UnavailableTimeout/3:
 		// A store that answers pings but no read must not hang a query.
 		s.failPendingLocked()
 		s.conn.Close()
-	case silence >= maxSilence && m.tryBlameStore(s, silenceStart, now):
+	case !s.isBulk && now < drainEndTime:
+		m.nextCheckTime = min(m.nextCheckTime, drainEndTime)
+	case silence >= maxSilence && m.tryMarkUnresponsive(s, silenceStart, now):
 		s.recordSilenceLocked(now)
 		m.hedgeSilentStoreLocked(s, silence, max(s.health.stallTime, now-maxSilence))
 	case !s.isBulk:
-		s.hedgeLocked(overdueSendTime, &m.dispatcher.pageRequests.budget)
+		if silence < maxSilence {
+			s.hedgeLocked(overdueSendTime, &m.dispatcher.pageRequests.budget)
+		}
 		m.nextCheckTime = min(m.nextCheckTime, silenceStart+maxSilence)
 	}
 	s.cancelAbandonedLocked(overdueSendTime)
@@ -169,15 +183,29 @@ func (s *StoreConnection) reportTimeoutsLocked(now monotonic.Instant) {
 	}
 }
 
-// tryBlameStore reports whether the silence of s counts as its store's. A stall of the gateway's own link silences
-// all stores, so another must have answered a later request. Failing that, one store per hedge delay is blamed,
-// and the replies to its hedges are the evidence against the others.
-func (m *monitor) tryBlameStore(s *StoreConnection, silenceStart, now monotonic.Instant) bool {
-	if s.isBulk || s.store.Health.Load() != route.Healthy {
-		return true
+// recordReply detects the end of a stall of the gateway's link: an overdue reply after a silence of all stores.
+// The backlog is answered in any order, so for one hedge delay a reply is no evidence against other stores.
+func (m *monitor) recordReply(sendTime, now monotonic.Instant) {
+	previousReplyTime := monotonic.Instant(m.lastReplyTime.Swap(int64(now)))
+	if delay := m.getHedgeDelay(); now-max(previousReplyTime, sendTime) >= delay {
+		m.drainEndTime.Store(int64(now + delay))
 	}
-	if monotonic.Instant(m.answeredSendTime.Load()) < silenceStart+m.getHedgeDelay()/2 {
-		if now-m.lastSuspicionTime < m.getHedgeDelay() {
+	if m.getAnsweredSendTime() < sendTime {
+		m.answeredSendTime.Store(int64(sendTime))
+	}
+}
+
+// tryMarkUnresponsive reports whether the silence of s counts as its store's. A stall of the gateway's own link silences
+// all stores, so another must have answered a later request. Failing that, one store is marked whenever the silence
+// has doubled, and the replies to its hedges are the evidence against the others.
+func (m *monitor) tryMarkUnresponsive(s *StoreConnection, silenceStart, now monotonic.Instant) bool {
+	switch health := s.store.Health.Load(); {
+	case s.isBulk || m.getAnsweredSendTime() >= silenceStart+m.getHedgeDelay()/2:
+	case health == route.Stalled:
+		// Time without evidence does not count toward a suspension.
+		s.health.stallTime = now
+	case health == route.Healthy:
+		if now-m.lastSuspicionTime < max(m.getHedgeDelay(), m.lastSuspicionTime-silenceStart) {
 			return false
 		}
 		m.lastSuspicionTime = now

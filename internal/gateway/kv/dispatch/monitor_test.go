@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -29,6 +30,19 @@ func addTestConnection(d *Dispatcher, requestCount int, sendTime monotonic.Insta
 }
 
 func countEvents(inbox *Inbox) int { return len(inbox.tail) / eventHeaderBytes }
+
+func TestStalledMonitorContinuesWhileARequestIsPending(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pendingCheckCount = 3
+		checkCount := 0
+		newTestDispatcher().monitor.runUntilIdle(t.Context(), func(monotonic.Instant) bool {
+			time.Sleep(2 * monitorIdleTime)
+			checkCount++
+			return checkCount <= pendingCheckCount
+		})
+		require.Equal(t, pendingCheckCount+1, checkCount)
+	})
+}
 
 func TestOnlyALongSilenceIsExemptFromTheBudget(t *testing.T) {
 	const now, requestCount = time.Hour, 100
@@ -119,4 +133,32 @@ func TestHedgeDelayFindsTheTailOfTheLatencies(t *testing.T) {
 	m.hedgedCount = burstCount * requestsPerBurst
 	m.adaptHedgeDelay(burstCount, burstCount*requestsPerBurst, medianLatency)
 	require.Less(t, m.getHedgeDelay(), 28*time.Millisecond, "one mass failure has a bounded effect")
+}
+
+func TestLongLinkStallHedgesFewStoresAndSuspendsNone(t *testing.T) {
+	const storeCount, sendTime, stallDuration = 40, time.Hour, 31 * testHedgeDelay
+	d := newTestDispatcher()
+	d.RecordFirstAttempts(maxTokenCount, false)
+	inboxes := map[*StoreConnection]*Inbox{}
+	for range storeCount {
+		s, inbox := addTestConnection(d, 1, sendTime)
+		inboxes[s] = inbox
+	}
+	countHedgedStores := func(now monotonic.Instant) (count int) {
+		for s, inbox := range inboxes {
+			d.monitor.checkPending(s, now)
+			require.LessOrEqual(t, s.store.Health.Load(), route.Stalled)
+			count += min(countEvents(inbox), 1)
+		}
+		return count
+	}
+	now := sendTime
+	for ; now < sendTime+stallDuration; now += time.Millisecond {
+		countHedgedStores(now)
+	}
+	require.Equal(t, 5, countHedgedStores(now), "one store after each of 1, 2, 4, 8 and 16 hedge delays")
+	answered, _ := addTestConnection(d, 0, now)
+	answered.recordRoundTripLocked(sendTime+testHedgeDelay, now)
+	require.Equal(t, 5, countHedgedStores(now+testHedgeDelay-1), "the link is still delivering its backlog")
+	require.Equal(t, storeCount, countHedgedStores(now+testHedgeDelay))
 }

@@ -13,9 +13,15 @@ const (
 	maxPacingInterval = 2 * time.Millisecond
 	// minPacingInterval is the shortest interval that is worth a timer.
 	minPacingInterval = 500 * time.Microsecond
+	// Beyond maxIntervalPerConnection, a longer interval saves little. An open loop would still reach maxPacingInterval,
+	// since the sessions that the pacer holds count as concurrent.
+	maxIntervalPerConnection = 3 * writeCost
 	// quorumPercent of the concurrent sessions, once queued, wait for the rest only to keep the spacing.
 	quorumPercent = 85
-	// concurrencyWindow is how long a peak of concurrency is remembered, at least.
+	// maxHeldPercent of the active sessions are flushed at once, if that costs each at most maxCostPerSession.
+	maxHeldPercent    = 25
+	maxCostPerSession = writeCost / 2
+	// concurrencyWindow is how long a peak of concurrency and an active session are remembered, at least.
 	concurrencyWindow = 50 * time.Millisecond
 	// outcomeSmoothing is the inverse of the weight of the last flush.
 	outcomeSmoothing = 8
@@ -38,6 +44,8 @@ type flushOutcome struct {
 	hasRemainder bool
 	// isRotating asks for small flushes at half the interval, which queue less in the link.
 	isRotating bool
+	// connectionCount is the number of connections that a flush can write to, or 0 if that is unknown.
+	connectionCount int
 }
 
 // pacer decides when a queue is flushed, and how much of it. A write costs about the same for one request
@@ -45,9 +53,12 @@ type flushOutcome struct {
 //
 // Waiting pays only if other sessions will arrive, so the pacer tracks the recent peak of blocked sessions.
 // The interval is what their separate flushes would cost, and ends early once nearly all of them are queued.
-// A lone client therefore never waits, a fixed set of clients moves in step, and an open-loop load raises
-// the interval to its maximum. A flush that has waited gets the time since the last one as its budget, which
-// holds the rate of writes below a ceiling. See journal/pacing.md and journal/read-cover.md.
+// A lone client therefore never waits, and an open-loop load raises the interval to its maximum. A flush that has
+// waited gets the time since the last one as its budget, which holds the rate of writes below a ceiling.
+//
+// By Little's law, a closed loop loses as large a share of its throughput as the share of its sessions that is held.
+// So the interval also ends once the queue has maxHeldPercent of the sessions that were recently active.
+// See journal/decisions/pacing.md and journal/decisions/read-cover.md.
 //
 // A pacer has no goroutine. The session that finds the queue due flushes it, and a timer covers the rest.
 type pacer struct {
@@ -61,10 +72,10 @@ type pacer struct {
 	// mutex guards the remaining fields, and the queue.
 	mutex sync.Mutex
 	// round numbers the flushes, and sessionCount counts the sessions that wait for the next.
-	round        uint64
-	sessionCount int
-	isFlushing   bool
-	lastOutcome  flushOutcome
+	round                uint64
+	sessionCount         int
+	isFlushing, isUrgent bool
+	lastOutcome          flushOutcome
 	// timerTime is when the timer fires, or 0.
 	timerTime     monotonic.Instant
 	lastFlushTime monotonic.Instant
@@ -72,11 +83,14 @@ type pacer struct {
 	cost, spacing time.Duration
 	previousPeak  int32
 	windowEndTime monotonic.Instant
+	// activeCount sessions have been queued since windowStartRound, and previousActiveCount in the window before.
+	activeCount, previousActiveCount int
+	windowStartRound                 uint64
 }
 
 func newPacer(fixedInterval time.Duration, queue pacedQueue) *pacer {
 	p := &pacer{
-		fixedInterval: fixedInterval, queue: queue, round: 1,
+		fixedInterval: fixedInterval, queue: queue, round: 1, windowStartRound: 1,
 		windowEndTime: monotonic.Now(), lastFlushTime: monotonic.Now() - time.Hour,
 	}
 	p.timer = time.AfterFunc(time.Hour, func() {
@@ -101,11 +115,22 @@ func (p *pacer) endWait() { p.blockedCount.Add(-1) }
 // scheduleLocked makes sure that a flush follows. lastRound belongs to the calling session, so that
 // it counts once per flush. The mutex is released during a flush.
 func (p *pacer) scheduleLocked(lastRound *uint64) {
+	if *lastRound < p.windowStartRound {
+		p.activeCount++
+	}
 	if *lastRound != p.round {
 		*lastRound = p.round
 		p.sessionCount++
 	}
 	p.flushIfDueLocked()
+}
+
+// flushUrgently ends the interval early, unless that is fixed or the stores are taking turns.
+func (p *pacer) flushUrgently() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isUrgent = p.fixedInterval == 0 && !p.lastOutcome.isRotating
+	p.scheduleLocked(new(uint64))
 }
 
 // isWaiting reports whether a flush is needed and none is running.
@@ -118,7 +143,7 @@ func (p *pacer) flushIfDueLocked() {
 		return
 	}
 	now := monotonic.Now()
-	p.forgetOldPeak(now)
+	p.advanceWindow(now)
 	if p.getDelay(now) == 0 {
 		p.flushLocked(now)
 		now = monotonic.Now()
@@ -136,7 +161,7 @@ func (p *pacer) flushLocked(now monotonic.Instant) {
 	}
 	p.queue.takeQueued()
 	p.round++
-	p.sessionCount = 0
+	p.sessionCount, p.isUrgent = 0, false
 	p.lastFlushTime = now
 	if p.timerTime != 0 {
 		p.timerTime = 0
@@ -165,6 +190,9 @@ func (p *pacer) setTimer(now monotonic.Instant, delay time.Duration) {
 func (p *pacer) getInterval() time.Duration {
 	concurrency := int(max(p.previousPeak, p.peakBlockedCount.Load()))
 	interval := min(time.Duration(concurrency)*p.cost, maxPacingInterval)
+	if count := p.lastOutcome.connectionCount; count > 0 {
+		interval = min(interval, max(time.Duration(count)*maxIntervalPerConnection, minPacingInterval, p.spacing))
+	}
 	switch {
 	case p.fixedInterval != 0:
 		return max(p.fixedInterval, 0)
@@ -172,6 +200,8 @@ func (p *pacer) getInterval() time.Duration {
 		return 0
 	case p.lastOutcome.isRotating:
 		return interval / 2
+	case p.isLimitingThroughput():
+		return 0
 	case 100*p.sessionCount >= quorumPercent*concurrency:
 		return min(interval, p.spacing)
 	default:
@@ -179,18 +209,29 @@ func (p *pacer) getInterval() time.Duration {
 	}
 }
 
+// isLimitingThroughput reports whether holding the queued sessions would cost more throughput than it saves CPU time.
+func (p *pacer) isLimitingThroughput() bool {
+	return 100*p.sessionCount >= maxHeldPercent*max(p.activeCount, p.previousActiveCount) &&
+		p.cost <= time.Duration(p.sessionCount)*maxCostPerSession
+}
+
 // getDelay returns how much longer the queue should wait.
 func (p *pacer) getDelay(now monotonic.Instant) time.Duration {
+	if p.isUrgent {
+		return 0
+	}
 	return max(p.lastFlushTime+p.getInterval()-now, 0)
 }
 
-func (p *pacer) forgetOldPeak(now monotonic.Instant) {
+func (p *pacer) advanceWindow(now monotonic.Instant) {
 	if now < p.windowEndTime {
 		return
 	}
 	p.previousPeak = p.peakBlockedCount.Swap(p.blockedCount.Load())
+	p.previousActiveCount = p.activeCount
+	p.activeCount, p.windowStartRound = p.sessionCount, p.round
 	if now >= p.windowEndTime+concurrencyWindow {
-		p.previousPeak = 0
+		p.previousPeak, p.previousActiveCount = 0, 0
 	}
 	p.windowEndTime = now + concurrencyWindow
 }

@@ -38,15 +38,15 @@ func (q *simulatedQueue) flush(time.Duration) flushOutcome {
 		time.AfterFunc(simulatedRoundTrip, func() { close(done) })
 	}
 	cost := time.Duration(q.connectionCount) * simulatedWriteTime
-	return flushOutcome{cost: cost, spacing: 4 * cost}
+	return flushOutcome{cost: cost, spacing: 4 * cost, connectionCount: q.connectionCount}
 }
 
 // performRequest returns the time that one request spent in the queue.
-func (q *simulatedQueue) performRequest() time.Duration {
+func (q *simulatedQueue) performRequest(lastRound *uint64) time.Duration {
 	done, startTime := make(chan struct{}), time.Now()
 	q.pacer.mutex.Lock()
 	q.queued = append(q.queued, done)
-	q.pacer.scheduleLocked(new(uint64))
+	q.pacer.scheduleLocked(lastRound)
 	q.pacer.mutex.Unlock()
 	q.pacer.beginWait()
 	defer q.pacer.endWait()
@@ -60,7 +60,7 @@ func (q *simulatedQueue) runOpenLoop(t *testing.T, maxDelay time.Duration) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 20000 {
 		time.Sleep(time.Duration(random.ExpFloat64() * float64(50*time.Microsecond)))
-		requests.Go(func() { assert.LessOrEqual(t, q.performRequest(), maxDelay) })
+		requests.Go(func() { assert.LessOrEqual(t, q.performRequest(new(uint64)), maxDelay) })
 	}
 	requests.Wait()
 }
@@ -69,32 +69,48 @@ func TestLoneClientNeverWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := newSimulatedQueue(0, 100)
 		for range 100 {
-			require.Zero(t, q.performRequest())
+			require.Zero(t, q.performRequest(new(uint64)))
 		}
 		q.runOpenLoop(t, maxPacingInterval)
 		time.Sleep(3 * concurrencyWindow)
 		for range 100 {
-			require.Zero(t, q.performRequest(), "the load is forgotten")
+			require.Zero(t, q.performRequest(new(uint64)), "the load is forgotten")
 		}
 	})
 }
 
-func TestClosedLoopMovesInStep(t *testing.T) {
+func TestClosedLoopDoesNotWaitForItsSlowestClients(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const clientCount, requestCount = 64, 200
+		const clientCount, requestCount, meanThinkTime = 64, 200, 300 * time.Microsecond
 		q, startTime := newSimulatedQueue(0, 10), time.Now()
 		var clients sync.WaitGroup
-		for client := range clientCount {
+		for client := range uint64(clientCount) {
 			clients.Go(func() {
-				time.Sleep(time.Duration(client) * 7 * time.Microsecond)
+				var lastRound uint64
+				random := rand.New(rand.NewPCG(client, 1))
 				for range requestCount {
-					q.performRequest()
+					time.Sleep(time.Duration(random.ExpFloat64() * float64(meanThinkTime)))
+					q.performRequest(&lastRound)
 				}
 			})
 		}
 		clients.Wait()
-		require.Less(t, q.flushCount, 2*requestCount)
-		require.Less(t, time.Since(startTime), 2*requestCount*simulatedRoundTrip)
+		require.Less(t, q.flushCount, 5*requestCount)
+		require.Less(t, time.Since(startTime), requestCount*(simulatedRoundTrip+meanThinkTime)*4/3)
+	})
+}
+
+func TestOpenLoopWithFewStoresHasTheShortestInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		newSimulatedQueue(0, 3).runOpenLoop(t, minPacingInterval)
+	})
+}
+
+func TestOpenLoopKeepsTheLongestInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newSimulatedQueue(0, 100)
+		q.runOpenLoop(t, maxPacingInterval)
+		require.Less(t, q.flushCount, 600)
 	})
 }
 
@@ -104,5 +120,24 @@ func TestFixedIntervalOverridesController(t *testing.T) {
 		paced.runOpenLoop(t, 2*time.Millisecond)
 		require.InDelta(t, 500, paced.flushCount, 25)
 		newSimulatedQueue(-1, 100).runOpenLoop(t, 0)
+	})
+}
+
+func TestUrgentRequestIsNotHeldUnderLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newSimulatedQueue(0, 10)
+		var load sync.WaitGroup
+		load.Go(func() { q.runOpenLoop(t, maxPacingInterval) })
+		for range 50 {
+			time.Sleep(17 * time.Millisecond)
+			done, startTime := make(chan struct{}), time.Now()
+			q.pacer.mutex.Lock()
+			q.queued = append(q.queued, done)
+			q.pacer.mutex.Unlock()
+			q.pacer.flushUrgently()
+			<-done
+			require.Equal(t, simulatedRoundTrip, time.Since(startTime))
+		}
+		load.Wait()
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ordex.invalid/ordex.git/internal/base/monotonic"
+	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
 // maxRetainedQueueBytes keeps the buffer of an unusual burst from staying allocated.
@@ -75,6 +76,7 @@ type readQueue struct {
 	budget           repetitionBudget
 	// isSnapshotAwaited reports that a session has nothing left to do but wait for the deferred snapshot call.
 	isSnapshotAwaited atomic.Bool
+	urgentFlushes     wait.Coalescer
 	// schedule belongs to the flush.
 	schedule connectionSchedule
 }
@@ -95,6 +97,13 @@ func (q *readQueue) submit(lastRound *uint64, requests *RequestQueue) {
 	q.pacer.scheduleLocked(lastRound)
 }
 
+func (q *readQueue) submitUrgently(requests *RequestQueue) {
+	q.pacer.mutex.Lock()
+	q.queued.appendBatch(requests)
+	q.pacer.mutex.Unlock()
+	q.urgentFlushes.Run(q.pacer.flushUrgently)
+}
+
 func (q *readQueue) takeQueued() { q.queued, q.flushing = q.flushing, q.queued }
 
 func (q *readQueue) flush(budget time.Duration) flushOutcome {
@@ -103,6 +112,7 @@ func (q *readQueue) flush(budget time.Duration) flushOutcome {
 	q.flushing.Reset()
 	now, spacing := monotonic.Now(), getWriteSpacing(q.dispatcher.monitor.medianLatency.Load().serviceTime)
 	due, outcome := q.schedule.takeDueConnections(*q.dispatcher.connections.Load(), now, budget, spacing)
+	outcome.connectionCount = len(*q.dispatcher.connections.Load())
 	if q == q.dispatcher.pageRequests {
 		q.dispatcher.Mirror.SendDeferred(q.takeSnapshotDelay(outcome.isRotating))
 		outcome.spacing += snapshotWriteCount * spacing

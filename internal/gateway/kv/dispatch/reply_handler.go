@@ -9,8 +9,12 @@ import (
 	"ordex.invalid/ordex.git/internal/base/transport"
 )
 
-// latencySmoothing is the inverse of the weight of a new latency sample.
-const latencySmoothing = 16
+const (
+	// latencySmoothing is the inverse of the weight of a new latency sample.
+	latencySmoothing = 16
+	// maxStoreWait keeps a few stalled requests from looking like a queue.
+	maxStoreWait = 100 * time.Millisecond
+)
 
 // replyHandler receives the replies of one connection. It takes the connection's lock once per burst.
 type replyHandler struct {
@@ -42,6 +46,9 @@ func (h *replyHandler) EndBurst() {
 		return
 	}
 	h.takeHandles()
+	if !h.connection.isBulk {
+		h.recordStoreWaits()
+	}
 	for _, destination := range h.handles {
 		destination.prefetch()
 	}
@@ -50,6 +57,14 @@ func (h *replyHandler) EndBurst() {
 	}
 	clear(h.replies)
 	h.replies, h.handles = h.replies[:0], h.handles[:0]
+}
+
+func (h *replyHandler) recordStoreWaits() {
+	var total time.Duration
+	for _, reply := range h.replies {
+		total += min(readwire.GetServiceTime(reply), maxStoreWait)
+	}
+	h.connection.dispatcher.StoreWaits.Record(total, len(h.replies))
 }
 
 // takeHandles finds the handle of each reply, and records the latencies.
@@ -87,9 +102,7 @@ func (s *StoreConnection) recordRoundTripLocked(sendTime, now monotonic.Instant)
 	if s.minRoundTrip == 0 || now-sendTime < s.minRoundTrip {
 		s.minRoundTrip = now - sendTime
 	}
-	if latest := &s.dispatcher.monitor.answeredSendTime; latest.Load() < int64(sendTime) {
-		latest.Store(int64(sendTime))
-	}
+	s.dispatcher.monitor.recordReply(sendTime, now)
 }
 
 // recordLatencyLocked caps latency at the hedge delay, so that one stall does not make a store look slow.

@@ -38,6 +38,7 @@ type reviewState struct {
 	// hedgedCount is the number of requests that stalls have caught since the last review.
 	hedgedCount int
 	latencies   []storeLatency
+	stallRates  []stallRate
 	// The first dialedCount stores were dialed in advance, for totalBurstCount bursts.
 	dialedCount, totalBurstCount int
 }
@@ -48,14 +49,14 @@ func (m *monitor) reviewStores(routes *route.Table, now monotonic.Instant) {
 	m.updateMedianLatency(routes)
 	medianLatency := m.medianLatency.Load().getTotal()
 	maxLatency := max(time.Duration(slowFactor*float64(medianLatency)), m.dispatcher.minHedgeDelay/2)
+	usualStallRate := findUsualStallRate(m.stallRates)
 	var burstCount, replyCount, avoidedCount int
 	for _, store := range routes.Stores {
 		s := m.dispatcher.GetConnection(store, false)
 		s.mutex.Lock()
-		s.reviewSharesLocked(now, s.burstCount > 0 && s.latency > maxLatency)
 		burstCount += s.burstCount
 		replyCount += s.replyCount
-		s.burstCount, s.replyCount = 0, 0
+		s.reviewLocked(now, maxLatency, usualStallRate)
 		s.mutex.Unlock()
 		if store.Health.Load() != route.Healthy || store.GetShareCount() == 0 {
 			avoidedCount++
@@ -69,11 +70,13 @@ func (m *monitor) reviewStores(routes *route.Table, now monotonic.Instant) {
 }
 
 // updateMedianLatency takes the lower median, so that of two stores the slower is compared with the faster.
+// It also collects stallRates.
 func (m *monitor) updateMedianLatency(routes *route.Table) {
-	m.latencies = m.latencies[:0]
+	m.latencies, m.stallRates = m.latencies[:0], m.stallRates[:0]
 	for _, store := range routes.Stores {
 		s := m.dispatcher.GetConnection(store, false)
 		s.mutex.Lock()
+		m.stallRates = append(m.stallRates, s.stalls)
 		if s.burstCount > 0 && s.latency > 0 {
 			m.latencies = append(m.latencies, storeLatency{s.minRoundTrip, s.latency - s.minRoundTrip})
 		}

@@ -41,7 +41,7 @@ func (s *stagedRequests) reset() {
 // A hundred writes at once queue in the gateway's network link, and every request waits for all of
 // them. A loaded gateway therefore writes to a part of the connections at a time, earliest deadline first.
 // A wide batch needs most connections anyway, and waits for one rotation. A narrow one, such as an index
-// scan or a hedge, leaves with the next flush. See journal/pacing.md.
+// scan or a hedge, leaves with the next flush. See journal/decisions/pacing.md.
 type connectionSchedule struct {
 	// connections are those with staged requests.
 	connections []*StoreConnection

@@ -133,7 +133,7 @@ func TestWriteRateFollowsTheLink(t *testing.T) {
 		"fast, so the CPU is the limit": {microsecond, 100 * microsecond, 3 * millisecond, 9 * millisecond},
 		"long, which is not queueing":   {microsecond, 20 * millisecond, 23 * millisecond, 29 * millisecond},
 		"16,000 writes a second":        {60 * microsecond, millisecond, 7 * millisecond, 16 * millisecond},
-		"6,700 writes a second":         {150 * microsecond, millisecond, 35 * millisecond, 40 * millisecond},
+		"6,700 writes a second":         {150 * microsecond, millisecond, 38 * millisecond, 40 * millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
 
-// The limits of a paced flush. journal/read-cover.md has the effect of each.
+// The limits of a paced flush. journal/decisions/read-cover.md has the effect of each.
 const (
 	// Writes are 1/spacingDivisor of the median store's service time apart on average. So fast stores get a short
 	// rotation, at a bounded cost in CPU, and slow ones fewer exchanges.

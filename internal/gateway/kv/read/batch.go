@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/invariant"
 	"ordex.invalid/ordex.git/internal/base/monotonic"
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/gateway/kv/dispatch"
@@ -104,6 +105,9 @@ const (
 	batchBuilding batchState = iota
 	// batchDeferred cannot be checked against later commits, so it waits for a tentative snapshot to be confirmed.
 	batchDeferred
+	// batchAwaitingFlush overlaps writes that the stores lack, and batchAwaitingLock locks its row. Reader.Wait continues both.
+	batchAwaitingFlush
+	batchAwaitingLock
 	batchReading
 	// batchValidating waits for the confirmation that the transaction's own writes still existed.
 	batchValidating
@@ -205,8 +209,9 @@ func (b *Batch) AddSpan(start, end []byte, rowLimit int) {
 }
 
 // GetItem returns the bounds of item index. end is nil for a point.
-func (b *Batch) GetItem(index int) (start, end []byte) {
-	it := &b.items[index]
+func (b *Batch) GetItem(index int) (start, end []byte) { return b.getBounds(&b.items[index]) }
+
+func (b *Batch) getBounds(it *item) (start, end []byte) {
 	if it.isSpan {
 		end = b.keys[it.endOffset:it.limitOffset:it.limitOffset]
 	}
@@ -221,9 +226,24 @@ func (b *Batch) Start(options Options) {
 		b.reader.examinedKeyCount > longScanKeyCount && len(b.items) > 0 && b.items[0].isSpan
 	b.options = options
 	b.isExpensive = b.reader.hasHitWorkLimit
-	b.state = batchDeferred
 	b.unsettledCount = len(b.items)
 	b.reader.activeBatches = append(b.reader.activeBatches, b)
+	b.reader.access.addBatch(b)
+	if t := b.reader.transaction; t != nil {
+		if b.state = b.readFromTransaction(t); b.state != batchDeferred {
+			return
+		}
+	}
+	b.startUnsettled()
+}
+
+// startUnsettled reads the items that the transaction has not answered.
+func (b *Batch) startUnsettled() {
+	b.state = batchDeferred
+	if b.unsettledCount == 0 {
+		b.finish(nil)
+		return
+	}
 	b.findOwnWrites()
 	if b.reader.isTentative || b.getCache() != nil {
 		b.hashPrefixes()
@@ -261,20 +281,28 @@ func (b *Batch) Poll() (done bool, err error) {
 }
 
 // GetResult returns the result of item index once Poll has reported success.
-func (b *Batch) GetResult(index int) Result {
+func (b *Batch) GetResult(index int) (result Result) {
+	b.ReadResult(index, &result)
+	return result
+}
+
+// ReadResult is GetResult without a copy of the result.
+func (b *Batch) ReadResult(index int, result *Result) {
 	it := &b.items[index]
-	result := Result{Found: it.isFound, Filtered: it.isFiltered, Data: unsafe.Slice(it.data, it.dataLength)}
+	result.Found, result.Filtered, result.Data = it.isFound, it.isFiltered, unsafe.Slice(it.data, it.dataLength)
+	result.Status, result.ResumeKey, result.NeededBytes = Complete, nil, 0
 	if it.resumeNumber > 0 {
 		resume := &b.resumes[it.resumeNumber-1]
-		result.Status = Resume
-		result.ResumeKey = resume.key
-		result.NeededBytes = resume.neededBytes
+		result.Status, result.ResumeKey, result.NeededBytes = Resume, resume.key, resume.neededBytes
 	}
-	return result
 }
 
 // settle gives an item its data, and marks it complete unless setResume follows.
 func (b *Batch) settle(it *item, data []byte) {
+	if invariant.Enabled {
+		invariant.Check(!it.isSettled, "I12", "an item is settled twice")
+		invariant.Check(len(data) == 0 || b.dataBytes+len(data) <= b.options.MaxBytes, "I14", "%d bytes exceed the reserved %d", b.dataBytes+len(data), b.options.MaxBytes)
+	}
 	it.isSettled = true
 	it.data = unsafe.SliceData(data)
 	it.dataLength = int32(len(data))

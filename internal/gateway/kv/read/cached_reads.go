@@ -20,11 +20,14 @@ const (
 	cachedFiltered
 )
 
+// cacheRunLength is the number of entries whose loads from memory overlap.
+const cacheRunLength = 64
+
 var programHashSeed = maphash.MakeSeed()
 
 // getCache returns the cache that the batch may use, or nil.
 func (b *Batch) getCache() *cache.Cache {
-	if b.options.Bulk || b.ownWrites != nil || b.reader.client.config.DisableHotCache {
+	if b.options.Bulk || b.ownWrites != nil || b.reader.snapshot.PresentCatalog != nil || b.reader.client.config.DisableHotCache {
 		return nil
 	}
 	return b.reader.client.cache
@@ -54,41 +57,45 @@ func (b *Batch) readCache(hotCache *cache.Cache) {
 	if b.options.Reverse {
 		b.programHash = ^b.programHash
 	}
-	var key cache.Key
-	for index := range b.items {
-		if index%cache.PrefetchCount == 0 {
-			b.prefetchEntries(hotCache, b.items[index:min(index+cache.PrefetchCount, len(b.items))])
-		}
-		it := &b.items[index]
-		if it.prefixHash == 0 {
-			continue
-		}
-		b.setCacheKey(&key, index)
-		if value := hotCache.Get(&key, b.timestamp); value == nil {
-			it.isHot = hotCache.RecordMiss(&key)
-		} else if b.dataBytes+len(value) <= b.options.MaxBytes {
-			b.settleFromCache(it, b.inbox.Retain(value))
-		}
+	for first := 0; first < len(b.items); first += cacheRunLength {
+		b.readCachedRun(hotCache, b.items[first:min(first+cacheRunLength, len(b.items))])
 	}
 	b.reader.cacheHitCount += b.stats.CacheHits
 	b.reader.cacheMissCount += b.unsettledCount
 }
 
-func (b *Batch) prefetchEntries(hotCache *cache.Cache, items []item) {
-	var hashes [cache.PrefetchCount]cache.Hash
+func (b *Batch) readCachedRun(hotCache *cache.Cache, items []item) {
+	var prefixHashes [cacheRunLength]uint64
 	for i := range items {
-		hashes[i] = b.getCacheHash(&items[i])
+		prefixHashes[i] = items[i].prefixHash
 	}
-	hotCache.Prefetch(hashes[:len(items)])
+	hotCache.LoadBuckets(prefixHashes[:len(items)])
+	var candidates [cacheRunLength]cache.Candidate
+	for i := range items {
+		candidates[i] = hotCache.Locate(b.getCacheHash(&items[i]))
+	}
+	var key cache.Key
+	for i := range items {
+		it := &items[i]
+		if it.prefixHash == 0 || it.isSettled {
+			continue
+		}
+		b.setCacheKey(&key, it)
+		if value := hotCache.Get(candidates[i], &key, b.timestamp); value == nil {
+			it.isHot = hotCache.RecordMiss(&key)
+		} else if b.dataBytes+len(value) <= b.options.MaxBytes {
+			b.settleFromCache(it, b.inbox.Retain(value))
+		}
+	}
 }
 
 func (b *Batch) getCacheHash(it *item) cache.Hash {
 	return cache.Hash{PrefixHash: it.prefixHash, Variant: b.programHash + uint64(it.rowLimit)}
 }
 
-func (b *Batch) setCacheKey(key *cache.Key, index int) {
-	key.Start, key.End = b.GetItem(index)
-	key.Hash, key.IndexID = b.getCacheHash(&b.items[index]), encoding.GetIndexID(key.Start)
+func (b *Batch) setCacheKey(key *cache.Key, it *item) {
+	key.Start, key.End = b.getBounds(it)
+	key.Hash, key.IndexID = b.getCacheHash(it), encoding.GetIndexID(key.Start)
 }
 
 func (b *Batch) settleFromCache(it *item, value []byte) {
@@ -119,6 +126,6 @@ func (b *Batch) fillCache(index int) {
 	}
 	binary.LittleEndian.PutUint16(header[1:], uint16(len(result.ResumeKey)))
 	var key cache.Key
-	b.setCacheKey(&key, index)
+	b.setCacheKey(&key, &b.items[index])
 	b.getCache().Put(&key, b.timestamp, header[:], result.ResumeKey, result.Data)
 }

@@ -15,9 +15,11 @@ package read
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/gateway/kv/cache"
 	"ordex.invalid/ordex.git/internal/gateway/kv/dispatch"
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
@@ -28,6 +30,7 @@ type Config struct {
 	HedgeDelay, UnavailableTimeout, PacingInterval time.Duration
 	CacheSizeBytes                                 int
 	DisableHotCache, DisableTentativeReads         bool
+	DisableCachePartition                          bool
 }
 
 // Client holds what the readers of a process share. It is safe for concurrent use.
@@ -38,6 +41,9 @@ type Client struct {
 	recentCommits *recentCommits
 	promotions    *promotionLimiter
 	dispatcher    *dispatch.Dispatcher
+	partition     cachePartition
+	// readSurplus is the reads minus readMostlyRatio times the commits, kept between about 0 and maxReadSurplus.
+	readSurplus atomic.Int32
 }
 
 // Open connects to the cluster of node.
@@ -50,3 +56,6 @@ func Open(ctx context.Context, node *transport.Node, config Config) (*Client, er
 	c.Cluster, c.dispatcher = cluster, dispatch.New(cluster, config.HedgeDelay, config.PacingInterval)
 	return c, nil
 }
+
+// GetStoreWaits returns dispatch.Dispatcher.StoreWaits.
+func (c *Client) GetStoreWaits() *wait.Meter { return &c.dispatcher.StoreWaits }

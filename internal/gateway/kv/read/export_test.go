@@ -12,6 +12,4 @@ func (r *Reader) CountActiveBatches() int { return len(r.activeBatches) }
 
 func (r *Reader) GetCacheMissCount() int { return r.cacheMissCount }
 
-func (r *Reader) IsTentative() bool { return r.isTentative }
-
 func (b *Batch) IsSentInBackground() bool { return b.backgroundSend != nil }

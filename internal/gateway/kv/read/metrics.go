@@ -15,6 +15,9 @@ var (
 	promotedRequests = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "ordex_kv_promoted_requests_total", Help: "Small read requests of long queries that were sent as page requests.",
 	})
+	partitionedSeconds = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ordex_kv_cache_partition_seconds_total", Help: "Time for which page reads were divided between the replicas of all zones.",
+	})
 	cacheHits = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "ordex_kv_cache_hits_total", Help: "Points and spans that the hot cache answered.",
 	})

@@ -1,8 +1,11 @@
 package read
 
 import (
+	"context"
+
 	"ordex.invalid/ordex.git/internal/api/metaclient"
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
@@ -10,13 +13,27 @@ import (
 type Transaction interface {
 	// GetVisibleSequence returns the transaction's ID and the last flush of its finished statements.
 	GetVisibleSequence() (transactionID uint64, sequence uint32)
-	// HasVisibleWrites reports whether a finished statement may have written to an index, under a prefix
+	// HasVisibleWrites reports whether a finished statement may have an intent in an index, under a prefix
 	// with prefixHash unless that is 0.
 	HasVisibleWrites(indexID uint32, prefixHash uint64) bool
+	// FindDeferredWrite returns the newest write that the stores lack of the point start if end is nil, and otherwise any in [start, end).
+	FindDeferredWrite(start, end []byte) (write storepb.Write, isFound bool)
+	// HasDeferredUpdate is FindDeferredWrite for escrow updates, which only a store can apply to the row of a snapshot.
+	HasDeferredUpdate(start, end []byte) bool
+	// LogDeferredWrites sends those writes to the stores.
+	LogDeferredWrites(ctx context.Context) error
+	// IsRowLockPending reports whether the next point should be read with LockRow.
+	IsRowLockPending() bool
+	// LockRow locks key and returns its newest version, or nil if key has to be read at the snapshot.
+	LockRow(ctx context.Context, key, program []byte) (*storepb.LockedRow, error)
+	// ForgetLockedRow reports that the key of LockRow is read at the snapshot after all.
+	ForgetLockedRow()
 	// GetPosition returns the last acknowledged write in group, or nil. It fails if the group has lost that write.
 	GetPosition(group *metaclient.Group) (*metapb.Position, error)
 	// CheckStillPending returns nil if every intent existed at the time of the call. It runs on another goroutine.
 	CheckStillPending() error
+	// IsContended reports whether other transactions are likely to wait for this one.
+	IsContended() bool
 	// Fail records err, which may be nil, as the transaction's error, and returns it.
 	Fail(err error) error
 	// Rollback aborts the transaction and detaches it from the reader.
@@ -30,7 +47,10 @@ func (r *Reader) GetTransaction() Transaction { return r.transaction }
 func (r *Reader) SetTransaction(transaction Transaction) { r.transaction = transaction }
 
 // RecordCommit keeps tentative reads from starting below the timestamp of the session's own commit.
-func (r *Reader) RecordCommit(timestamp uint64) { r.lastCommitTimestamp = timestamp }
+func (r *Reader) RecordCommit(timestamp uint64) {
+	r.lastCommitTimestamp = timestamp
+	r.recordWrite()
+}
 
 // findOwnWrites sets ownWrites if the batch may read keys that a finished statement wrote.
 func (b *Batch) findOwnWrites() {
@@ -48,8 +68,11 @@ func (b *Batch) findOwnWrites() {
 	}
 }
 
-// RetainSnapshot adds a pin to the reader's snapshot, which must not be tentative. The caller releases it.
+// RetainSnapshot adds a pin to the reader's snapshot. The caller releases it.
 func (r *Reader) RetainSnapshot() *metaclient.Snapshot {
+	if r.isTentative {
+		r.pin.PinEarlierViews()
+	}
 	r.pin.Retain()
 	return r.pin
 }
@@ -58,7 +81,13 @@ func (r *Reader) RetainSnapshot() *metaclient.Snapshot {
 func (r *Reader) Clone() *Reader {
 	clone := r.client.NewReader()
 	clone.pin, clone.snapshot = r.RetainSnapshot(), r.snapshot
+	clone.access, clone.isCheckingConstraint = r.access, r.isCheckingConstraint
 	return clone
+}
+
+// IsShareable reports whether reads through a Clone are equivalent to those through r.
+func (r *Reader) IsShareable() bool {
+	return r.transaction == nil && r.access == nil && r.pin != nil && !r.IsTentative()
 }
 
 // SkipConfirmation ends BeginTentative, without a call to meta, for a statement that reads nothing.

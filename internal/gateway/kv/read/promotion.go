@@ -26,7 +26,7 @@ const (
 //
 // A join on a wide cluster asks every store for a few keys per batch. As bulk traffic, that would take a packet for
 // every few rows, and each batch would wait for the busiest store. Page requests share their writes and are hedged.
-// They also have priority, so their rate is limited (I17). See journal/export.md.
+// They also have priority, so their rate is limited (I17). See journal/decisions/export.md.
 type promotionLimiter struct {
 	items *rate.Limiter
 

@@ -23,6 +23,8 @@ type Snapshot struct {
 	Timestamp   uint64
 	GCWatermark uint64
 	Catalog     *Catalog
+	// PresentCatalog is nil unless the snapshot is from BeginPast or BeginAt.
+	PresentCatalog *Catalog
 }
 
 // Reader reads at one snapshot at a time. It is reused by a session's queries, on one goroutine.
@@ -42,14 +44,22 @@ type Reader struct {
 
 	// lastPageRound belongs to the pacer.
 	lastPageRound uint64
+	// The session counts as a writer for its next writerSnapshotCount snapshots.
+	writerSnapshotCount int
+	expectsWrite        bool
 	// cacheHitCount and cacheMissCount are published once per query.
 	cacheHitCount, cacheMissCount int
 	cacheScore                    int
 
 	tentativeState
+	// past is the state of the last BeginPast, or nil.
+	past *pastState
 
 	transaction         Transaction
 	lastCommitTimestamp uint64
+	// access is nil unless the transaction is SERIALIZABLE.
+	access               *AccessSet
+	isCheckingConstraint bool
 }
 
 // NewReader returns a reader for one session.
@@ -71,17 +81,21 @@ func (r *Reader) Begin(ctx context.Context) error {
 func (r *Reader) requestSnapshot() {
 	r.ReleaseSnapshot()
 	r.pin = r.client.Mirror.DeferSnapshot()
+	if r.transaction == nil && !r.expectsWrite {
+		r.recordRead()
+	}
+	r.expectsWrite = false
 }
 
 func (r *Reader) waitForSnapshot(ctx context.Context) (*metaclient.View, error) {
-	if r.pin.IsDeferred() {
-		r.client.dispatcher.RequireSnapshot(&r.lastPageRound)
-	}
+	r.StartSnapshotCall()
 	select {
 	case <-r.pin.Done():
 	default:
-		r.client.dispatcher.BeginWait()
-		defer r.client.dispatcher.EndWait()
+		if !r.isUrgent() {
+			r.client.dispatcher.BeginWait()
+			defer r.client.dispatcher.EndWait()
+		}
 	}
 	return r.pin.Wait(ctx)
 }
@@ -144,6 +158,10 @@ func (r *Reader) waitForEvent(ctx context.Context) error {
 		if b.state == batchDeferred {
 			return r.resolveTentativeSnapshot(ctx)
 		}
+		if b.state == batchAwaitingFlush || b.state == batchAwaitingLock {
+			b.waitForTransaction(ctx)
+			return nil
+		}
 		if b.retryTime != 0 && (retryTime == 0 || b.retryTime < retryTime) {
 			retryTime = b.retryTime
 		}
@@ -157,7 +175,7 @@ func (r *Reader) waitForEvent(ctx context.Context) error {
 	if retryTime != 0 {
 		retryTimeout = time.After(retryTime - monotonic.Now())
 	}
-	if isPaced {
+	if isPaced && !r.isUrgent() {
 		r.client.dispatcher.BeginWait()
 		defer r.client.dispatcher.EndWait()
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// recentCommitAge covers the time until all replicas have resolved a commit: the resolver's maxResolveDelay, two
+	// recentCommitAge covers the time until all replicas have resolved a commit: the resolver's pacedResolveDelay, two
 	// ticks until a leader logs the resolution, and one until its followers apply it.
 	recentCommitAge = 700 * time.Millisecond
 	// maxRecentPrefixCount bounds the prefixes of all recent commits, and maxCommitsPerPrefix one lookup.

@@ -92,6 +92,8 @@ func (b *Batch) send(itemIndexes []int32, kind attemptKind) (unroutable []int32,
 		}
 		if requestCount > 0 && b.options.Bulk {
 			client.dispatcher.SubmitBulkRequests(&builder.output)
+		} else if requestCount > 0 && b.reader.isUrgent() {
+			client.dispatcher.SubmitUrgentRequests(&b.reader.lastPageRound, &builder.output)
 		} else if requestCount > 0 {
 			client.dispatcher.SubmitPageRequests(&b.reader.lastPageRound, &builder.output)
 		}

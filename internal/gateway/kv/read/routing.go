@@ -3,8 +3,6 @@ package read
 import (
 	"bytes"
 
-	"github.com/cespare/xxhash/v2"
-
 	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
@@ -19,15 +17,14 @@ func (r *requestBuilder) routeItems(itemIndexes []int32) (unroutable []int32, fa
 	r.located = r.located[:0]
 	r.locateItems(itemIndexes)
 	unroutable = itemIndexes[:0]
+	isPartitioned := r.batch.reader.client.partition.isActive.Load()
 	for _, added := range r.located {
 		it, group := &r.batch.items[added.itemIndex], r.routes.GetGroup(added.groupID)
 		replicaIndex := group.ChooseReplica(it.tried)
 		if b := r.batch; b.options.SpreadNumber > 0 {
 			replicaIndex = group.ChooseSpreadReplica(uint64(b.options.SpreadNumber), it.tried)
-		} else if b.options.Bulk && len(b.items) >= minSpreadItemsPerStore*len(r.routes.Stores) {
-			// Neighbouring keys, which share pages, differ only in their last bytes.
-			start, _ := b.GetItem(int(added.itemIndex))
-			replicaIndex = group.ChooseSpreadReplica(xxhash.Sum64(start[:len(start)-2]), it.tried)
+		} else if isPartitioned || b.options.Bulk && len(b.items) >= minSpreadItemsPerStore*len(r.routes.Stores) {
+			replicaIndex = group.ChooseSpreadReplica(computePartitionHash(b.GetItem(int(added.itemIndex))), it.tried)
 		}
 		if replicaIndex < 0 {
 			unroutable, failedGroupID = append(unroutable, added.itemIndex), added.groupID

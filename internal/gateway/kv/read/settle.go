@@ -109,6 +109,9 @@ func (b *Batch) handleEvent(e *dispatch.Event) {
 	case dispatch.EventFailure, dispatch.EventWithdrawn:
 		b.handleFailure(e.RequestIndex, e.Kind == dispatch.EventWithdrawn)
 	case dispatch.EventReply:
+		if !b.options.Bulk {
+			b.reader.client.samplePageReply(e.Reply)
+		}
 		if err := b.handleReply(&b.requests[e.RequestIndex], e.Reply); err != nil {
 			b.finish(err)
 		}

@@ -16,7 +16,7 @@ const (
 	cacheMissPenalty = 3
 	maxCacheScore    = 32
 	// From highCacheScore on, there is rarely a round trip to overlap with the snapshot call. A query that waited
-	// for that halfway would lose its state from the CPU's caches (journal/cached-cost.md).
+	// for that halfway would lose its state from the CPU's caches (journal/measurements/cached-cost.md).
 	highCacheScore = maxCacheScore / 2
 )
 
@@ -34,26 +34,34 @@ type tentativeState struct {
 	// isInvalidated holds from a failed check until Confirm reports it.
 	isInvalidated     bool
 	hasTentativeError bool
-	tentativeReads    []tentativeRead
-}
-
-type tentativeRead struct {
-	prefixHash uint64
-	indexID    uint32
+	tentativeReads    Footprint
 }
 
 // BeginTentative is Begin for a read-only query, but usually does not wait: Snapshot is an older one
 // until Confirm has returned. Nothing that the query derives, errors included, may have an effect
 // or reach a client before that.
 func (r *Reader) BeginTentative(ctx context.Context) error {
-	view := r.client.Mirror.GetLatestView()
 	// A session is likely to read what it has just written.
-	if r.client.config.DisableTentativeReads || view.Timestamp < r.lastCommitTimestamp || r.cacheScore >= highCacheScore {
+	if r.client.Mirror.GetLatestView().Timestamp < r.lastCommitTimestamp || r.cacheScore >= highCacheScore {
+		return r.Begin(ctx)
+	}
+	return r.beginAtLatestView(ctx)
+}
+
+// BeginTentativeWrite is BeginTentative for a statement that probably writes, and so calls a store whatever it reads.
+func (r *Reader) BeginTentativeWrite(ctx context.Context) error {
+	r.ExpectWrite()
+	return r.beginAtLatestView(ctx)
+}
+
+func (r *Reader) beginAtLatestView(ctx context.Context) error {
+	if r.client.config.DisableTentativeReads {
 		return r.Begin(ctx)
 	}
 	r.requestSnapshot()
-	r.setSnapshot(view)
-	r.tentativeState = tentativeState{isTentative: true, tentativeReads: r.tentativeReads[:0]}
+	r.setSnapshot(r.client.Mirror.GetLatestView())
+	r.isTentative, r.isInvalidated, r.hasTentativeError = true, false, false
+	r.tentativeReads.reset()
 	return nil
 }
 
@@ -84,6 +92,17 @@ func (r *Reader) Confirm(ctx context.Context) error {
 	return ErrTentativeReadsInvalid
 }
 
+// IsTentative reports whether the snapshot of BeginTentative has yet to confirm the reads.
+func (r *Reader) IsTentative() bool { return r.isTentative || r.isInvalidated }
+
+// WaitForSnapshot is Confirm, but Confirm must still follow and gives the same result.
+func (r *Reader) WaitForSnapshot(ctx context.Context) error {
+	if err := r.resolveTentativeSnapshot(ctx); err != nil || !r.isInvalidated {
+		return err
+	}
+	return ErrTentativeReadsInvalid
+}
+
 // resolveTentativeSnapshot waits for the snapshot, checks the reads so far, and starts or fails the
 // batches that were deferred.
 func (r *Reader) resolveTentativeSnapshot(ctx context.Context) error {
@@ -94,11 +113,9 @@ func (r *Reader) resolveTentativeSnapshot(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	isChanged := func(read tentativeRead) bool {
-		return !r.client.cache.IsUnchanged(read.indexID, read.prefixHash, r.snapshot.Timestamp)
-	}
 	r.isInvalidated = view.Timestamp != r.snapshot.Timestamp &&
-		(view.Catalog.Version != r.snapshot.Catalog.Version || r.hasTentativeError || slices.ContainsFunc(r.tentativeReads, isChanged))
+		(view.Catalog.Version != r.snapshot.Catalog.Version || r.hasTentativeError || view.GCWatermark > r.snapshot.Timestamp ||
+			!r.tentativeReads.isUnchanged(r.client.cache, r.snapshot.Timestamp))
 	r.isTentative = false
 	r.setSnapshot(view)
 	for i := len(r.activeBatches) - 1; i >= 0; i-- {
@@ -129,11 +146,11 @@ func (r *Reader) admitBatch(b *Batch) bool {
 		return false
 	default:
 	}
-	isCheckable := !b.options.Bulk && len(r.tentativeReads)+len(b.items) <= maxTentativeItemCount &&
+	isCheckable := !b.options.Bulk && len(r.tentativeReads.prefixHashes)+len(b.items) <= maxTentativeItemCount &&
 		!slices.ContainsFunc(b.items, func(it item) bool { return it.prefixHash == 0 })
 	for index := 0; isCheckable && index < len(b.items); index++ {
 		it := &b.items[index]
-		r.tentativeReads = append(r.tentativeReads, tentativeRead{it.prefixHash, encoding.GetIndexID(b.keys[it.startOffset:])})
+		r.tentativeReads.addRead(encoding.GetIndexID(b.keys[it.startOffset:]), it.prefixHash)
 	}
 	return isCheckable
 }

@@ -14,15 +14,16 @@ import (
 var ErrAdvisoryLocksLost = sqlerror.New(pgerrcode.ObjectNotInPrerequisiteState, "the session's advisory locks were released").
 	WithDetail("Meta had lost contact with the gateway.").WithHint("Roll back and unlock them, or reconnect.")
 
-type advisoryVersionKey struct{}
+type advisoryOwnerKey struct{}
 
 // WithAdvisoryOwner makes every commit under the returned context fail once meta has removed the owner.
 func WithAdvisoryOwner(ctx context.Context, ownerID uint64) context.Context {
-	return context.WithValue(ctx, advisoryVersionKey{}, &metapb.AdvisoryVersion{OwnerId: ownerID, Sequence: math.MaxUint64})
+	precondition := &metapb.Precondition{Kind: metapb.PreconditionKind_PRECONDITION_KIND_ADVISORY_OWNER, Id: ownerID, Version: math.MaxUint64}
+	return context.WithValue(ctx, advisoryOwnerKey{}, []*metapb.Precondition{precondition})
 }
 
-// GetAdvisoryVersion returns the AdvisoryVersion of a commit under ctx, or nil.
-func GetAdvisoryVersion(ctx context.Context) *metapb.AdvisoryVersion {
-	version, _ := ctx.Value(advisoryVersionKey{}).(*metapb.AdvisoryVersion)
-	return version
+// ListPreconditions returns the preconditions of every commit under ctx.
+func ListPreconditions(ctx context.Context) []*metapb.Precondition {
+	preconditions, _ := ctx.Value(advisoryOwnerKey{}).([]*metapb.Precondition)
+	return preconditions
 }

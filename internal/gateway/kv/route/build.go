@@ -34,6 +34,7 @@ func (c *Cluster) buildTable(previous *Table, view *metaclient.View) *Table {
 		groups: make([]*Group, len(topology.Groups)), Stores: slices.Clip(previous.Stores),
 	}
 	order := newReplicaOrder(topology, c.Node.Config().Zone, c.ordinal)
+	table.StoreCount = order.storeCount
 	links := make([]*Store, len(topology.Stores))
 	for id, store := range topology.Stores {
 		if store != nil {
@@ -45,21 +46,26 @@ func (c *Cluster) buildTable(previous *Table, view *metaclient.View) *Table {
 		if group == nil {
 			continue
 		}
-		storeIDs := slices.DeleteFunc(slices.Clone(group.StoreIds), func(storeID uint32) bool {
-			return int(storeID) >= len(links) || links[storeID] == nil
-		})
+		route := &Group{Descriptor: group, storesByID: links}
+		for _, storeID := range slices.Concat(group.StoreIds, group.TargetStoreIds) {
+			if route.getStore(storeID) != nil && !slices.Contains(route.candidateIDs, storeID) {
+				route.candidateIDs = append(route.candidateIDs, storeID)
+			}
+		}
+		storeIDs := slices.DeleteFunc(slices.Clone(group.StoreIds), func(storeID uint32) bool { return route.getStore(storeID) == nil })
 		order.sortStores(storeIDs, group.Id)
-		route := &Group{Descriptor: group, Replicas: make([]Replica, min(len(storeIDs), maxReplicaCount))}
+		route.Replicas = make([]Replica, min(len(storeIDs), maxReplicaCount))
 		for i := range route.Replicas {
 			link := links[storeIDs[i]]
-			route.Replicas[i].storeID, route.Replicas[i].Store = storeIDs[i], link
+			route.Replicas[i].Store = link
 			route.Replicas[i].Mask = 1 << i
 			route.Replicas[i].shareIndex = int32(len(table.GroupsByStore[link.Index]) % MaxShareCount)
 			table.GroupsByStore[link.Index] = append(table.GroupsByStore[link.Index], group)
 		}
+		route.spreadOrder = order.computeSpreadOrder(storeIDs[:len(route.Replicas)])
 		leaderStoreID := previous.GetGroup(uint32(id)).leaderStoreID.Load()
-		if route.findReplica(leaderStoreID) < 0 && len(group.StoreIds) > 0 {
-			leaderStoreID = group.StoreIds[0]
+		if !slices.Contains(route.candidateIDs, leaderStoreID) && len(route.candidateIDs) > 0 {
+			leaderStoreID = route.candidateIDs[0]
 		}
 		route.leaderStoreID.Store(leaderStoreID)
 		table.groups[id] = route

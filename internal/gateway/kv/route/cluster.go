@@ -29,6 +29,9 @@ type Cluster struct {
 	// UnavailableTimeout is how long a request retries without progress before it fails.
 	UnavailableTimeout time.Duration
 
+	// CallTimeout lasts UnavailableTimeout, and leaderCheckTimeout leaderCheckInterval.
+	CallTimeout, leaderCheckTimeout *wait.SharedTimeout
+
 	// ordinal numbers the gateways of a zone consecutively.
 	ordinal      uint64
 	table        atomic.Pointer[Table]
@@ -52,6 +55,8 @@ func Connect(ctx context.Context, node *transport.Node, observer metaclient.Obse
 	}
 	c := &Cluster{Node: node, Meta: meta, Mirror: mirror, UnavailableTimeout: unavailableTimeout}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.CallTimeout = &wait.SharedTimeout{Parent: c.ctx, Duration: unavailableTimeout}
+	c.leaderCheckTimeout = &wait.SharedTimeout{Parent: c.ctx, Duration: leaderCheckInterval}
 	c.ordinal = mirror.GatewayID()
 	if zone := node.Config().Zone; zone != "" {
 		c.ordinal, err = meta.ReserveCounter(ctx, "gateways of zone "+zone, 1, 1)

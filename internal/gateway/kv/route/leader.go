@@ -3,6 +3,8 @@ package route
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -28,6 +30,8 @@ const (
 	writeTimeoutFactor = 2
 	// overloadTimeoutFactor replaces writeTimeoutFactor while the leader answers that it is overloaded.
 	overloadTimeoutFactor = 30
+	// bulkQueueAllowance covers the waits of a large write at two leaders, each of which is replaced before it can answer that.
+	bulkQueueAllowance = 10 * time.Second
 )
 
 var errNoReplica = errors.New("the group has no known replica")
@@ -40,12 +44,17 @@ type LeaderCall struct {
 	request []byte
 	// HasUnansweredAttempt reports that a copy of the request may be applied even after Wait has returned a verdict.
 	HasUnansweredAttempt bool
+	// WaitForSnapshot must be set for a verdict that no quorum confirms. Wait calls it after each one, and repeats the
+	// request if the latest view then requires a later term of the group.
+	WaitForSnapshot func(context.Context, *storepb.Outcome) error
+	// QueueTime is how long the leader may hold the request back, which does not count as its silence.
+	QueueTime time.Duration
 
-	// The current attempt went to target. If it could not be sent, attempt is nil and err says why.
-	route   *Group
-	target  *Replica
-	attempt *transport.PendingCall
-	err     error
+	// The current attempt went to the store with targetID. If it could not be sent, attempt is nil and err says why.
+	route    *Group
+	targetID uint32
+	attempt  *transport.PendingCall
+	err      error
 }
 
 // NewLeaderCall appends the first attempt to a connection's buffer. The caller flushes it.
@@ -59,14 +68,20 @@ func (c *Cluster) NewLeaderCall(groupID uint32, method transport.Method, request
 
 func (l *LeaderCall) appendAttempt() {
 	l.route = l.cluster.GetLatestTable().GetGroup(l.GroupID)
-	l.target = l.route.GetPresumedLeader()
-	if l.target == nil {
+	// A group is dropped only after the GC watermark has passed every transaction that can have used it.
+	if group := l.route.Descriptor; group != nil && group.IsDropped {
+		l.attempt, l.err = nil, ErrSnapshotTooOld
+		return
+	}
+	l.targetID = l.route.leaderStoreID.Load()
+	target := l.route.getStore(l.targetID)
+	if target == nil {
 		l.attempt, l.err = nil, errNoReplica
 		return
 	}
-	peer := l.target.Store.WritePeer
+	peer := target.WritePeer
 	if len(l.request) >= BulkWriteBytes {
-		peer = l.target.Store.BulkPeer
+		peer = target.BulkPeer
 	}
 	l.attempt, l.err = peer.AppendCall(l.method, l.request)
 }
@@ -94,12 +109,24 @@ func (l *LeaderCall) Repeat() {
 
 // Wait returns the verdict of a leader whose epoch is not known to be replaced, following leader changes.
 func (l *LeaderCall) Wait(ctx context.Context) (*storepb.Outcome, error) {
-	deadline := time.Now().Add(writeTimeoutFactor * l.cluster.UnavailableTimeout)
-	overloadDeadline := time.Now().Add(overloadTimeoutFactor * l.cluster.UnavailableTimeout)
+	timeout := writeTimeoutFactor * l.cluster.UnavailableTimeout
+	if len(l.request) >= BulkWriteBytes {
+		timeout += bulkQueueAllowance
+	}
+	startTime := time.Now()
+	deadline := startTime.Add(timeout)
+	overloadDeadline := startTime.Add(overloadTimeoutFactor * l.cluster.UnavailableTimeout)
 	delays := NewBackoff()
 	for attemptCount := 1; ; attemptCount++ {
 		outcome, err := l.waitForAttempt(ctx, deadline)
-		if err == nil && l.cluster.IsFromReplacedEpoch(l.GroupID, outcome) {
+		isDeposed := false
+		if err == nil && l.WaitForSnapshot != nil && outcome.Code != storepb.Code_CODE_NOT_LEADER {
+			if err := l.WaitForSnapshot(ctx, outcome); err != nil {
+				return nil, err
+			}
+			isDeposed = l.cluster.isFromReplacedTerm(l.GroupID, outcome)
+		}
+		if isDeposed || err == nil && l.cluster.IsFromReplacedEpoch(l.GroupID, outcome) {
 			outcome = &storepb.Outcome{Code: storepb.Code_CODE_NOT_LEADER, IsUnlogged: outcome.IsUnlogged}
 		}
 		if err == nil && outcome.Code != storepb.Code_CODE_NOT_LEADER {
@@ -115,9 +142,9 @@ func (l *LeaderCall) Wait(ctx context.Context) (*storepb.Outcome, error) {
 			return nil, context.Cause(ctx)
 		}
 		if outcome.GetIsOverloaded() {
-			deadline = time.Now().Add(writeTimeoutFactor * l.cluster.UnavailableTimeout)
-		} else if l.target != nil {
-			l.route.replaceLeader(l.target.storeID, outcome.GetLeaderStoreId())
+			deadline = time.Now().Add(timeout)
+		} else if l.targetID != 0 {
+			l.route.replaceLeader(l.targetID, outcome.GetLeaderStoreId())
 		}
 		switch {
 		case outcome.GetIsOverloaded() && time.Now().After(overloadDeadline):
@@ -126,7 +153,7 @@ func (l *LeaderCall) Wait(ctx context.Context) (*storepb.Outcome, error) {
 			return nil, NewUnavailableError(l.GroupID, "leader").WithDetail("The last attempt failed with: " + err.Error() + ".")
 		case time.Now().After(deadline):
 			return nil, NewUnavailableError(l.GroupID, "leader")
-		case attemptCount > len(l.route.Replicas) && !errors.Is(err, context.Canceled):
+		case attemptCount > len(l.route.candidateIDs) && !errors.Is(err, context.Canceled):
 			l.cluster.StartRefresh()
 			if err := delays.Sleep(ctx); err != nil {
 				return nil, err
@@ -143,20 +170,30 @@ func (c *Cluster) IsFromReplacedEpoch(groupID uint32, outcome *storepb.Outcome) 
 	return outcome.Term != 0 && group != nil && (&metapb.Position{Term: outcome.Term}).GetEpoch() < group.Epoch
 }
 
+// isFromReplacedTerm reports whether the latest view depends on a later term than that of the leader that sent outcome.
+func (c *Cluster) isFromReplacedTerm(groupID uint32, outcome *storepb.Outcome) bool {
+	group := c.Mirror.GetLatestView().Topology.GetGroup(groupID)
+	if group == nil {
+		return false
+	}
+	requiredTerm, _ := group.GetRequired()
+	return outcome.Term < requiredTerm
+}
+
 // waitForAttempt waits for the current attempt. A paused leader never refuses, so the attempt is
 // canceled as soon as another replica is known to lead.
 func (l *LeaderCall) waitForAttempt(ctx context.Context, deadline time.Time) (*storepb.Outcome, error) {
 	if l.attempt == nil {
 		return nil, l.err
 	}
-	if !l.attempt.IsDone() {
+	if l.waitUntilOverdue(ctx) {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithCancel(ctx)
 		defer cancel()
-		route, target, attemptContext := l.route, l.target, ctx
-		watchdog := time.AfterFunc(leaderCheckInterval, func() {
+		route, targetID, attemptContext := l.route, l.targetID, ctx
+		watchdog := time.AfterFunc(l.QueueTime, func() {
 			defer cancel()
-			l.cluster.waitForOtherLeader(attemptContext, deadline, route, target)
+			l.cluster.waitForOtherLeader(attemptContext, deadline, route, targetID)
 		})
 		defer watchdog.Stop()
 	}
@@ -168,66 +205,77 @@ func (l *LeaderCall) waitForAttempt(ctx context.Context, deadline time.Time) (*s
 	return outcome, proto.Unmarshal(reply, outcome)
 }
 
-// GetPresumedLeader returns nil if the group has no known replica.
-func (g *Group) GetPresumedLeader() *Replica {
-	if len(g.Replicas) == 0 {
-		return nil
+// waitUntilOverdue returns false as soon as the attempt or ctx has ended.
+func (l *LeaderCall) waitUntilOverdue(ctx context.Context) bool {
+	if !l.attempt.IsDone() {
+		select {
+		case <-l.cluster.leaderCheckTimeout.GetContext().Done():
+			return true
+		case <-l.attempt.Done():
+		case <-ctx.Done():
+		}
 	}
-	return &g.Replicas[max(g.findReplica(g.leaderStoreID.Load()), 0)]
+	return false
 }
+
+// GetPresumedLeader returns nil if the group has no known replica.
+func (g *Group) GetPresumedLeader() *Store { return g.getStore(g.leaderStoreID.Load()) }
 
 // replaceLeader moves the hint away from a store that did not act as the leader: to suggestedStoreID
-// if that is another replica, and otherwise to the next one.
+// if that is another known store, and otherwise to the next candidate.
 func (g *Group) replaceLeader(failedStoreID, suggestedStoreID uint32) {
-	if suggestedStoreID == failedStoreID || g.findReplica(suggestedStoreID) < 0 {
-		suggestedStoreID = g.Replicas[(g.findReplica(failedStoreID)+1)%len(g.Replicas)].storeID
+	if suggestedStoreID == failedStoreID || g.getStore(suggestedStoreID) == nil {
+		index := slices.Index(g.candidateIDs, failedStoreID)
+		if index < 0 {
+			// A fixed candidate could be the one whose outdated suggestion has just failed.
+			index = rand.IntN(len(g.candidateIDs))
+		}
+		suggestedStoreID = g.candidateIDs[(index+1)%len(g.candidateIDs)]
 	}
-	if current := g.leaderStoreID.Load(); current == failedStoreID || g.findReplica(current) < 0 {
-		g.leaderStoreID.CompareAndSwap(current, suggestedStoreID)
-	}
+	g.leaderStoreID.CompareAndSwap(failedStoreID, suggestedStoreID)
 }
 
-// waitForOtherLeader returns when the leader hint has moved away from presumed, or at the deadline.
-func (c *Cluster) waitForOtherLeader(ctx context.Context, deadline time.Time, route *Group, presumed *Replica) {
+// waitForOtherLeader returns when the leader hint has moved away from presumedID, or at the deadline.
+func (c *Cluster) waitForOtherLeader(ctx context.Context, deadline time.Time, route *Group, presumedID uint32) {
 	ctx, stopWaiting := context.WithCancel(ctx)
 	defer stopWaiting()
 	for time.Now().Before(deadline) {
 		// The writes that wait for a group share one check per interval.
 		if now, last := monotonic.Now(), route.lastLeaderCheckTime.Load(); now-monotonic.Instant(last) >= leaderCheckInterval/2 &&
 			route.lastLeaderCheckTime.CompareAndSwap(last, int64(now)) {
-			for i := range route.Replicas {
-				if other := &route.Replicas[i]; other != presumed {
-					go c.checkLeader(ctx, route, presumed, other, stopWaiting)
+			for _, otherID := range route.candidateIDs {
+				if otherID != presumedID {
+					go c.checkLeader(ctx, route, presumedID, otherID, stopWaiting)
 				}
 			}
 		}
-		if route.leaderStoreID.Load() != presumed.storeID || wait.Sleep(ctx, leaderCheckInterval/2) != nil {
+		if route.leaderStoreID.Load() != presumedID || wait.Sleep(ctx, leaderCheckInterval/2) != nil {
 			return
 		}
 	}
 }
 
-// checkLeader sends an empty request to other. A leader accepts it, and a follower names its leader. If that
-// is not presumed, it moves the hint and calls onChange.
-func (c *Cluster) checkLeader(ctx context.Context, route *Group, presumed, other *Replica, onChange func()) {
+// checkLeader sends an empty request to the store with otherID. A leader accepts it, and a follower names its leader. If that
+// is not presumedID, it moves the hint and calls onChange.
+func (c *Cluster) checkLeader(ctx context.Context, route *Group, presumedID, otherID uint32, onChange func()) {
 	ctx, cancel := context.WithTimeout(ctx, leaderProbeTimeout)
 	defer cancel()
 	var outcome storepb.Outcome
 	startTime := time.Now()
-	err := other.Store.WritePeer.CallProto(ctx, storepb.MethodResolve, &storepb.ResolveRequest{GroupId: route.Descriptor.Id}, &outcome)
+	err := route.getStore(otherID).WritePeer.CallProto(ctx, storepb.MethodResolve, &storepb.ResolveRequest{GroupId: route.Descriptor.Id}, &outcome)
 	if err != nil || c.IsFromReplacedEpoch(route.Descriptor.Id, &outcome) {
 		return
 	}
 	leaderStoreID := outcome.LeaderStoreId
 	if outcome.Code == storepb.Code_CODE_OK {
-		leaderStoreID = other.storeID
+		leaderStoreID = otherID
 	}
 	// A store that answers late is no better path.
-	if leaderStoreID == presumed.storeID && time.Since(startTime) < leaderCheckInterval {
-		c.Node.SuggestRelay(presumed.Store.WritePeer.Address(), other.Store.WritePeer.Address())
+	if leaderStoreID == presumedID && time.Since(startTime) < leaderCheckInterval {
+		c.Node.SuggestRelay(route.getStore(presumedID).WritePeer.Address(), route.getStore(otherID).WritePeer.Address())
 	}
-	if leaderStoreID != presumed.storeID && route.findReplica(leaderStoreID) >= 0 {
-		route.replaceLeader(presumed.storeID, leaderStoreID)
+	if leaderStoreID != presumedID && route.getStore(leaderStoreID) != nil {
+		route.replaceLeader(presumedID, leaderStoreID)
 		onChange()
 	}
 }

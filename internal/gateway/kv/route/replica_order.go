@@ -64,3 +64,15 @@ func (o replicaOrder) sortStores(storeIDs []uint32, groupID uint32) {
 	hashStore := func(storeID uint32) uint64 { return rand.NewPCG(o.ordinal, uint64(storeID)).Uint64() }
 	slices.SortFunc(storeIDs, func(a, b uint32) int { return cmp.Or(getRank(a)-getRank(b), cmp.Compare(hashStore(a), hashStore(b))) })
 }
+
+// computeSpreadOrder sorts the indexes of storeIDs by zone, so that a replica's replacement takes over its keys.
+func (o replicaOrder) computeSpreadOrder(storeIDs []uint32) (indexes [maxReplicaCount]uint8) {
+	for index := range storeIDs {
+		indexes[index] = uint8(index)
+	}
+	slices.SortFunc(indexes[:len(storeIDs)], func(a, b uint8) int {
+		first, second := storeIDs[a], storeIDs[b]
+		return cmp.Or(cmp.Compare(o.topology.Stores[first].Zone, o.topology.Stores[second].Zone), cmp.Compare(first, second))
+	})
+	return indexes
+}

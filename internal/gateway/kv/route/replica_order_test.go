@@ -33,6 +33,21 @@ func TestReadsOfALostZoneSpreadEvenly(t *testing.T) {
 	}
 }
 
+func TestGatewaysOfAllZonesSpreadAKeyToOneReplica(t *testing.T) {
+	zones, topology := []string{"b", "c", "a"}, &metaclient.Topology{}
+	for _, zone := range zones {
+		topology.Stores = append(topology.Stores, &metapb.Store{Zone: zone, Live: true})
+	}
+	for ordinal := range uint64(6) {
+		order, storeIDs := newReplicaOrder(topology, zones[ordinal%3], ordinal), []uint32{0, 1, 2}
+		order.sortStores(storeIDs, 1)
+		group := &Group{Replicas: []Replica{{Store: &Store{}}, {Store: &Store{}}, {Store: &Store{}}}, spreadOrder: order.computeSpreadOrder(storeIDs)}
+		for keyHash, expected := range []string{"a", "b", "c"} {
+			require.Equal(t, expected, zones[storeIDs[group.ChooseSpreadReplica(uint64(keyHash), 0)]])
+		}
+	}
+}
+
 func TestReplicaChoicePrefersServedSharesThenHealth(t *testing.T) {
 	group := &Group{Replicas: []Replica{{Store: &Store{}, shareIndex: 2}, {Store: &Store{}}}}
 	require.Equal(t, 0, group.ChooseReplica(0))

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -50,7 +51,6 @@ type Replica struct {
 	Store *Store
 	// Mask is the set of this replica alone.
 	Mask       ReplicaSet
-	storeID    uint32
 	shareIndex int32
 	// avoidUntil is the instant until which the replica is a second choice, or 0.
 	avoidUntil atomic.Int64
@@ -78,6 +78,12 @@ func (r *Replica) getPenalty() int {
 type Group struct {
 	Descriptor *metaclient.Group
 	Replicas   []Replica
+	// spreadOrder has the indexes into Replicas in an order that is the same for all gateways.
+	spreadOrder [maxReplicaCount]uint8
+	// candidateIDs has the stores that may lead: those of Replicas, and those that a move is adding.
+	candidateIDs []uint32
+	// storesByID has all stores, since a replica may name a leader that this topology does not list for the group.
+	storesByID []*Store
 	// leaderStoreID is a hint.
 	leaderStoreID       atomic.Uint32
 	lastLeaderCheckTime atomic.Int64
@@ -113,25 +119,37 @@ func (g *Group) HasHedgeTarget(excluded ReplicaSet, overdue Health) bool {
 	return index >= 0 && (g.Replicas[index].getPenalty() == 0 || g.Replicas[index].Store.Health.Load() < overdue)
 }
 
+// ChooseLatestStore returns the ID of the store that should apply an entry first: the presumed leader, unless that has a known problem.
+func (g *Group) ChooseLatestStore() uint32 {
+	leaderID := g.leaderStoreID.Load()
+	if len(g.Replicas) == 0 {
+		return leaderID
+	}
+	for i := range g.Replicas {
+		if replica := &g.Replicas[i]; replica.Store == g.getStore(leaderID) && replica.getPenalty() == 0 {
+			return leaderID
+		}
+	}
+	return uint32(slices.Index(g.storesByID, g.Replicas[g.ChooseReplica(0)].Store))
+}
+
 // ChooseSpreadReplica is ChooseReplica for a read that would saturate the nearest stores. keyHash picks
 // the replica, in any zone, so that the caches of the replicas do not all hold the same rows.
 func (g *Group) ChooseSpreadReplica(keyHash uint64, excluded ReplicaSet) int {
 	if excluded == 0 && len(g.Replicas) > 0 {
-		if index := int(keyHash % uint64(len(g.Replicas))); g.Replicas[index].getPenalty() == 0 {
+		if index := int(g.spreadOrder[keyHash%uint64(len(g.Replicas))]); g.Replicas[index].getPenalty() == 0 {
 			return index
 		}
 	}
 	return g.ChooseReplica(excluded)
 }
 
-// findReplica returns the index of the replica on a store, or -1.
-func (g *Group) findReplica(storeID uint32) int {
-	for i := range g.Replicas {
-		if g.Replicas[i].storeID == storeID {
-			return i
-		}
+// getStore returns nil for an unknown ID.
+func (g *Group) getStore(storeID uint32) *Store {
+	if int(storeID) >= len(g.storesByID) {
+		return nil
 	}
-	return -1
+	return g.storesByID[storeID]
 }
 
 // Table is the immutable routing form of one topology.
@@ -143,6 +161,8 @@ type Table struct {
 	groups        []*Group
 	GroupsByStore [][]*metaclient.Group
 	Stores        []*Store
+	// StoreCount counts the stores of the topology. Stores also has former ones.
+	StoreCount int
 }
 
 // emptyRoute stands for a group that the topology does not list.

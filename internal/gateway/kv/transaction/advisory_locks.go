@@ -20,6 +20,8 @@ type AdvisoryLocks struct {
 	transactionKeys []metapb.AdvisoryKey
 	// previousCounts has the former sessionCount of each lock whose uses have changed since ReleaseUnused.
 	previousCounts map[metapb.AdvisoryKey]int
+	// objectLockNumbers has the owner's requests for tables and sequences.
+	objectLockNumbers []uint64
 }
 
 type lockUses struct {
@@ -39,13 +41,12 @@ func (l *AdvisoryLocks) Acquire(ctx context.Context, request AdvisoryRequest) (i
 			return false, err
 		}
 	} else {
-		isGranted, err = l.owner.acquire(ctx, request)
-		if errors.Is(err, route.ErrAdvisoryLocksLost) && len(l.uses) == 0 {
-			l.owner.id.Store(0)
+		err = l.callWithOwner(func() (err error) {
 			isGranted, err = l.owner.acquire(ctx, request)
-		}
+			return err
+		})
 		if !isGranted {
-			return false, l.convertLoss(err)
+			return false, err
 		}
 		l.uses[request.Key] = &lockUses{}
 	}
@@ -58,6 +59,19 @@ func (l *AdvisoryLocks) Acquire(ctx context.Context, request AdvisoryRequest) (i
 	return true, nil
 }
 
+// callWithOwner repeats call with a new owner if meta has removed one without locks.
+func (l *AdvisoryLocks) callWithOwner(call func() error) error {
+	err := call()
+	if errors.Is(err, route.ErrAdvisoryLocksLost) && !l.IsInUse() {
+		l.owner.id.Store(0)
+		err = call()
+	}
+	return l.convertLoss(err)
+}
+
+// IsInUse reports whether the session holds an advisory lock or a logged lock of an object.
+func (l *AdvisoryLocks) IsInUse() bool { return len(l.uses)+len(l.objectLockNumbers) > 0 }
+
 // IsHeld reports whether the session uses key, without asking meta.
 func (l *AdvisoryLocks) IsHeld(key metapb.AdvisoryKey) bool { return l.uses[key] != nil }
 
@@ -69,8 +83,8 @@ func (l *AdvisoryLocks) CheckNotLost(ctx context.Context) error {
 	return l.convertLoss(l.owner.checkExists(ctx))
 }
 
-// hasClientLock reports whether the session uses a lock other than that of a table.
-func (l *AdvisoryLocks) hasClientLock() bool {
+// HasClientLock reports whether the session uses a lock other than that of a table.
+func (l *AdvisoryLocks) HasClientLock() bool {
 	for key := range l.uses {
 		if key.PartCount != metapb.TableLockPartCount {
 			return true
@@ -81,7 +95,7 @@ func (l *AdvisoryLocks) hasClientLock() bool {
 
 // convertLoss turns the loss of table locks alone into 40001, since a retry takes them again. l may be nil.
 func (l *AdvisoryLocks) convertLoss(err error) error {
-	if l != nil && errors.Is(err, route.ErrAdvisoryLocksLost) && !l.hasClientLock() {
+	if l != nil && errors.Is(err, route.ErrAdvisoryLocksLost) && !l.HasClientLock() {
 		return errTableLocksLost
 	}
 	return err
@@ -90,7 +104,7 @@ func (l *AdvisoryLocks) convertLoss(err error) error {
 // GuardCommits returns a context under which every commit, such as that of setval or of a step of CREATE INDEX, fails
 // if meta has released the client's locks.
 func (l *AdvisoryLocks) GuardCommits(ctx context.Context) context.Context {
-	if !l.hasClientLock() {
+	if !l.HasClientLock() {
 		return ctx
 	}
 	return route.WithAdvisoryOwner(ctx, l.owner.id.Load())
@@ -160,7 +174,7 @@ func (l *AdvisoryLocks) ReleaseUnused() {
 		}
 	}
 	clear(l.previousCounts)
-	l.owner.release(released)
+	l.owner.release(&metapb.AdvisoryChange{Released: released})
 }
 
 // Close releases all locks.

@@ -46,17 +46,24 @@ func (o *advisoryOwner) acquire(ctx context.Context, request AdvisoryRequest) (i
 	}
 	if err != nil {
 		// A canceled call may still be applied.
-		o.release([]*metapb.AdvisoryLock{request.Key.Encode()})
+		o.release(&metapb.AdvisoryChange{Released: []*metapb.AdvisoryLock{request.Key.Encode()}})
 		return false, err
 	}
 	return isGranted, nil
 }
 
-func (o *advisoryOwner) waitAndAcquire(ctx context.Context, request AdvisoryRequest) error {
-	ctx, cancel := withLockTimeout(ctx, request.Timeout)
-	defer cancel()
+func (o *advisoryOwner) beginWait(ctx context.Context, timeout time.Duration) (_ context.Context, endWait func()) {
+	ctx, cancel := withLockTimeout(ctx, timeout)
 	o.timer.start(time.Now())
-	defer o.timer.stop()
+	return ctx, func() {
+		o.timer.stop()
+		cancel()
+	}
+}
+
+func (o *advisoryOwner) waitAndAcquire(ctx context.Context, request AdvisoryRequest) error {
+	ctx, endWait := o.beginWait(ctx, request.Timeout)
+	defer endWait()
 	waitRequest := &metapb.LockWaitRequest{
 		Transaction: &storepb.Transaction{Id: o.id.Load(), Snapshot: math.MaxUint64}, AliasId: request.TransactionID,
 		AdvisoryLock: request.Key.Encode(), Key: request.Key.GetQueueKey(), Mode: request.Key.Mode,
@@ -78,56 +85,70 @@ func (o *advisoryOwner) waitAndAcquire(ctx context.Context, request AdvisoryRequ
 }
 
 func (o *advisoryOwner) tryAcquire(ctx context.Context, request AdvisoryRequest) (isGranted bool, err error) {
+	reply, err := o.sendChange(ctx, request.ProcessID, &metapb.AdvisoryChange{Acquired: request.Key.Encode()})
+	return reply.GetResult() == metapb.AdvisoryResult_ADVISORY_RESULT_APPLIED, err
+}
+
+// sendChange logs change after the earlier releases. The result of the reply is APPLIED or BLOCKED.
+func (o *advisoryOwner) sendChange(ctx context.Context, processID int32, change *metapb.AdvisoryChange) (*metapb.AdvisoryReply, error) {
 	callContext, cancel := context.WithTimeout(ctx, o.client.UnavailableTimeout)
 	defer cancel()
-	switch result, err := o.sendAcquisition(callContext, request); {
+	if err := o.prepareChange(callContext, processID, change); err != nil {
+		return nil, route.ConvertMetaError(ctx, err)
+	}
+	switch reply, err := o.client.Meta.ChangeAdvisoryLocks(callContext, change); {
 	case err != nil:
-		return false, route.ConvertMetaError(ctx, err)
-	case result == metapb.AdvisoryResult_ADVISORY_RESULT_OWNER_REMOVED:
-		return false, route.ErrAdvisoryLocksLost
-	case result == metapb.AdvisoryResult_ADVISORY_RESULT_FULL:
-		return false, errAdvisoryTableFull
+		return nil, route.ConvertMetaError(ctx, err)
+	case reply.Result == metapb.AdvisoryResult_ADVISORY_RESULT_OWNER_REMOVED:
+		return nil, route.ErrAdvisoryLocksLost
+	case reply.Result == metapb.AdvisoryResult_ADVISORY_RESULT_FULL:
+		return nil, errAdvisoryTableFull
 	default:
-		return result == metapb.AdvisoryResult_ADVISORY_RESULT_APPLIED, nil
+		return reply, nil
 	}
 }
 
-func (o *advisoryOwner) sendAcquisition(ctx context.Context, request AdvisoryRequest) (metapb.AdvisoryResult, error) {
+// prepareChange adds the owner to meta if it has no ID, and makes change its next one.
+func (o *advisoryOwner) prepareChange(ctx context.Context, processID int32, change *metapb.AdvisoryChange) error {
 	if o.releaseDone != nil {
 		select {
 		case <-o.releaseDone:
 		case <-ctx.Done():
-			return 0, context.Cause(ctx)
+			return context.Cause(ctx)
 		}
 	}
 	if o.id.Load() == 0 {
-		id, err := o.client.Meta.AddAdvisoryOwner(ctx, &metapb.AdvisoryOwner{GatewayId: o.client.Mirror.GatewayID(), ProcessId: request.ProcessID})
+		id, err := o.client.Meta.AddAdvisoryOwner(ctx, &metapb.AdvisoryOwner{GatewayId: o.client.Mirror.GatewayID(), ProcessId: processID})
 		if err != nil {
-			return 0, err
+			return err
 		}
 		o.id.Store(id)
 	}
 	o.sequence++
-	return o.client.Meta.ChangeAdvisoryLocks(ctx, &metapb.AdvisoryChange{Version: o.getVersion(), Acquired: request.Key.Encode()})
+	change.Version = o.getVersion()
+	for _, lock := range change.ObjectLocks {
+		lock.OwnerId = o.id.Load()
+	}
+	return nil
 }
 
 // checkExists sends sequence 0, which changes nothing and so cannot overtake a pending release.
 func (o *advisoryOwner) checkExists(ctx context.Context) error {
 	callContext, cancel := context.WithTimeout(ctx, o.client.UnavailableTimeout)
 	defer cancel()
-	result, err := o.client.Meta.ChangeAdvisoryLocks(callContext, &metapb.AdvisoryChange{Version: &metapb.AdvisoryVersion{OwnerId: o.id.Load()}})
-	if result == metapb.AdvisoryResult_ADVISORY_RESULT_OWNER_REMOVED {
+	reply, err := o.client.Meta.ChangeAdvisoryLocks(callContext, &metapb.AdvisoryChange{Version: &metapb.AdvisoryVersion{OwnerId: o.id.Load()}})
+	if reply.Result == metapb.AdvisoryResult_ADVISORY_RESULT_OWNER_REMOVED {
 		return route.ErrAdvisoryLocksLost
 	}
 	return route.ConvertMetaError(ctx, err)
 }
 
-func (o *advisoryOwner) release(locks []*metapb.AdvisoryLock) {
-	if len(locks) == 0 || o.id.Load() == 0 {
+func (o *advisoryOwner) release(change *metapb.AdvisoryChange) {
+	if len(change.Released)+len(change.ObjectLocks) == 0 || o.id.Load() == 0 {
 		return
 	}
 	o.sequence++
-	change := &metapb.AdvisoryChange{Version: o.getVersion(), Released: locks}
+	change.Version = o.getVersion()
 	o.runRelease(func(ctx context.Context) error {
 		_, err := o.client.Meta.ChangeAdvisoryLocks(ctx, change)
 		return err
@@ -155,5 +176,5 @@ func (o *advisoryOwner) runRelease(call func(context.Context) error) {
 			}
 		}
 	})
-	waitBriefly(done)
+	waitWithAbortTimeout(done)
 }

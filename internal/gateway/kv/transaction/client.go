@@ -1,32 +1,38 @@
 // Package transaction writes atomically.
 //
-// A Transaction buffers writes, prepares them at the leaders of their groups in parallel, and commits
-// with one record in meta. Intents are resolved in the background.
+// A statement locks its keys in the memory of their groups' leaders, and its writes are deferred. The commit
+// prepares all writes and locks in parallel, with the grants that prove the locks, and then logs one record in
+// meta. Intents are resolved in the background. Large statements, and those that commit at once, prepare directly.
 //
-// A prepare that meets a conflicting intent waits in that key's queue in meta. One that meets a newer
-// version fails, or locks its keys and restarts its statement. Each flush has a sequence number, by which
-// a restart or a savepoint undoes it.
+// A request that meets a conflicting lock queues at the leader, and meta finds the deadlocks. One that meets a
+// newer version fails, or locks its keys and restarts its statement. Each request has a sequence number, by which
+// a restart or a savepoint undoes it. See docs/internals/commits.md.
 package transaction
 
 import (
 	"time"
 
-	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/gateway/kv/read"
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
 
 // Client holds what the transactions of a process share. It is safe for concurrent use.
 type Client struct {
 	*route.Cluster
-	writeRequests *writeDispatcher
-	resolver      *resolver
+	writeLatencies writeLatencies
+	writePacer     *writePacer
+	resolver       *resolver
+	statusCalls    statusCalls
+	contention     contention
 }
 
-// NewClient starts a client, which runs until cluster is closed. A positive pacingInterval fixes the time between two flushes.
-func NewClient(cluster *route.Cluster, pacingInterval time.Duration) *Client {
-	c := &Client{Cluster: cluster}
-	c.writeRequests = newWriteDispatcher(pacingInterval)
-	c.resolver = &resolver{client: c, queues: map[*transport.Peer]*resolutionQueue{}}
+// NewClient starts a client, which runs until the cluster of reads is closed. A positive pacingInterval fixes the time between two flushes.
+func NewClient(reads *read.Client, pacingInterval time.Duration) *Client {
+	c := &Client{Cluster: reads.Cluster}
+	c.writePacer = &writePacer{fixedInterval: pacingInterval, isReadMostly: reads.IsReadMostly}
+	c.resolver = &resolver{client: c}
+	c.contention.table = metapb.ContentionTable{}
 	return c
 }
 

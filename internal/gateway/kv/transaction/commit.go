@@ -10,6 +10,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metaclient"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/monotonic"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
@@ -20,23 +21,27 @@ const abortTimeout = time.Second
 
 // Commit prepares the buffer and commits. SQLSTATE 40003 means that the outcome is unknown.
 func (t *Transaction) Commit(ctx context.Context) error {
-	if err := t.EndStatement(ctx); err != nil {
+	if _, err := t.endStatement(ctx, nil, true); err != nil {
+		return err
+	}
+	if err := t.LogDeferredWrites(ctx); err != nil {
 		return err
 	}
 	positions := t.groups.listPositions()
 	if len(positions) == 0 && t.catalogChange == nil {
-		t.detach()
+		// This releases the locks that no result has depended on.
+		t.RollbackAndWait()
 		return nil
 	}
 	if ctx.Err() != nil {
 		return t.Fail(context.Cause(ctx))
 	}
-	commit := &metapb.Commit{Transaction: metapb.NewTransactionRef(t.identity), Tables: t.tables, Positions: positions, CatalogChange: t.catalogChange}
-	commit.WrittenIndexIds, commit.WrittenPrefixHashes = t.footprint.summarize()
-	commit.UsedSequences, commit.AdvisoryVersion = t.usedSequences, route.GetAdvisoryVersion(ctx)
-	locks := t.advisoryLocks.Load()
-	if locks != nil && len(locks.uses) > 0 {
-		commit.AdvisoryVersion = locks.owner.getVersion()
+	commit := &metapb.Commit{Transaction: metapb.NewTransactionRef(t.identity), Positions: positions, CatalogChange: t.catalogChange}
+	commit.WrittenIndexIds, commit.WrittenPrefixHashes = t.footprint.Summarize()
+	commit.Serializable = t.access.Encode(t.reader.Snapshot(), t.catalogChange != nil)
+	commit.SetPreconditions(t.listPreconditions(ctx), t.client.Node.GetClusterVersion())
+	if t.usesLockTables {
+		commit.SentAt = t.client.Mirror.PinCommitRecord(t.identity.Id)
 	}
 	result, err := t.sendCommit(commit)
 	switch {
@@ -46,38 +51,42 @@ func (t *Transaction) Commit(ctx context.Context) error {
 		return errCommitUnknown
 	case err != nil:
 		return t.Fail(route.ConvertMetaError(ctx, err))
+	case result.Outcome == metapb.Outcome_OUTCOME_READ_CONFLICT:
+		return t.Fail(newReadConflictError(commit.Serializable, result))
 	case result.Outcome != metapb.Outcome_OUTCOME_COMMITTED:
-		return t.Fail(locks.convertLoss(convertRefusal(result)))
+		return t.Fail(t.advisoryLocks.Load().convertLoss(convertRefusal(result)))
 	}
 	commits.Inc()
 	t.reader.RecordCommit(result.Timestamp)
 	t.detach()
-	t.resolve(result.Timestamp)
+	t.resolve(result.Timestamp, t.IsContended())
 	return nil
 }
 
 func (t *Transaction) sendCommit(commit *metapb.Commit) (*metapb.CommitResult, error) {
 	// Once the record is sent, cancellation could only turn a known outcome into an unknown one.
-	ctx, cancel := context.WithTimeout(t.client.Context(), t.client.UnavailableTimeout)
-	defer cancel()
-	if t.waiter.hasWaited {
+	ctx := t.client.CallTimeout.GetContext()
+	if t.IsContended() {
 		return t.client.Meta.Commit(ctx, commit)
 	}
 	client := t.client
-	isQueued := false
+	isQueued, startTime := false, monotonic.Now()
 	result, err := client.Meta.CommitPaced(ctx, commit, func() {
 		isQueued = true
-		client.writeRequests.beginWrite(phaseCommit, client.Meta.SendCommits)
+		client.writePacer.beginWrite(phaseCommit, client.Meta.SendCommits)
 	})
 	if isQueued {
-		client.writeRequests.endWrite(phaseCommit)
+		client.writePacer.endWrite()
+	}
+	if result.GetOutcome() == metapb.Outcome_OUTCOME_COMMITTED && err == nil {
+		client.writeLatencies.record(phaseCommit, startTime)
 	}
 	return result, err
 }
 
 func convertRefusal(result *metapb.CommitResult) error {
 	switch result.Outcome {
-	case metapb.Outcome_OUTCOME_ABORTED:
+	case metapb.Outcome_OUTCOME_ABORTED, metapb.Outcome_OUTCOME_TOO_LATE:
 		return errAborted
 	case metapb.Outcome_OUTCOME_TOO_OLD:
 		return route.ErrSnapshotTooOld
@@ -85,10 +94,14 @@ func convertRefusal(result *metapb.CommitResult) error {
 		return errTableChanged
 	case metapb.Outcome_OUTCOME_SEQUENCE_RESET:
 		return errSequenceReset
+	case metapb.Outcome_OUTCOME_LOCK_REVOKED:
+		return errTableLocksLost
 	case metapb.Outcome_OUTCOME_EPOCH_CHANGED:
 		return errEpochChanged
 	case metapb.Outcome_OUTCOME_ADVISORY_LOCKS_LOST:
 		return route.ErrAdvisoryLocksLost
+	case metapb.Outcome_OUTCOME_READ_ONLY:
+		return sqlerror.New(pgerrcode.ReadOnlySQLTransaction, "cannot commit a write in a standby")
 	case metapb.Outcome_OUTCOME_NAME_TAKEN:
 		return sqlerror.Newf(pgerrcode.DuplicateTable, "relation %q already exists", result.Detail)
 	default:
@@ -103,11 +116,11 @@ func (t *Transaction) Rollback() { t.startAbort() }
 // RollbackAndWait is Rollback, and returns when the locks are free unless meta is slow.
 func (t *Transaction) RollbackAndWait() {
 	if done := t.startAbort(); done != nil {
-		waitBriefly(done)
+		waitWithAbortTimeout(done)
 	}
 }
 
-func waitBriefly(done <-chan struct{}) {
+func waitWithAbortTimeout(done <-chan struct{}) {
 	select {
 	case <-done:
 	case <-time.After(abortTimeout):
@@ -121,7 +134,7 @@ func (t *Transaction) startAbort() <-chan struct{} {
 	}
 	last := t.cancelTasks()
 	t.detach()
-	if t.sequence == 0 {
+	if last == nil && !t.waiter.hasWaited && len(t.groups.listIDs()) == 0 {
 		return nil
 	}
 	done := make(chan struct{})
@@ -143,20 +156,22 @@ func (t *Transaction) startAbort() <-chan struct{} {
 func (t *Transaction) detach() {
 	t.reader.SetTransaction(nil)
 	t.pin.Release()
-	t.pin, t.buffers = nil, bufferSet{}
+	t.client.Mirror.EndTransaction(t.identity.Id)
+	t.pin, t.buffers, t.deferred = nil, bufferSet{}, writeBuffer{}
 	t.err = errTransactionFinished
 }
 
 // decideAndResolve aborts the transaction unless it has committed, which releases the writers that wait for it, and
-// resolves its intents. It outlasts an outage of meta, because nobody else aborts a transaction of a live gateway.
+// resolves its intents. It outlasts an outage of meta.
 func (t *Transaction) decideAndResolve() {
-	ctx, references := t.client.Context(), []*metapb.TransactionRef{metapb.NewTransactionRef(t.identity)}
+	ctx := t.client.Context()
+	request := &metapb.AbortRequest{Transactions: []*metapb.TransactionRef{metapb.NewTransactionRef(t.identity)}, IsByOwner: t.usesLockTables}
 	for {
 		callContext, cancel := context.WithTimeout(ctx, t.client.UnavailableTimeout)
-		reply, err := t.client.Meta.Abort(callContext, references, false)
+		reply, err := t.client.Meta.SendAbort(callContext, request)
 		cancel()
 		if err == nil && reply.Statuses[0].Decision != metapb.Decision_DECISION_PENDING {
-			t.resolve(reply.Statuses[0].CommitTimestamp)
+			t.resolve(reply.Statuses[0].CommitTimestamp, true)
 			return
 		}
 		if wait.Sleep(ctx, metapb.LockPollInterval) != nil {
@@ -165,12 +180,25 @@ func (t *Transaction) decideAndResolve() {
 	}
 }
 
-// resolve queues the resolution of the intents. commitTimestamp is 0 for an abort.
-func (t *Transaction) resolve(commitTimestamp uint64) {
-	resolution := &storepb.Resolution{TransactionId: t.identity.Id, CommitTimestamp: commitTimestamp}
-	prefixHashes := t.footprint.getSample()
-	for _, groupID := range t.groups.listIDs() {
-		t.client.resolver.add(queuedResolution{groupID, resolution, prefixHashes})
+// resolve tells the leaders to release the locks and resolve the intents. commitTimestamp is 0 for an abort.
+func (t *Transaction) resolve(commitTimestamp uint64, isUrgent bool) {
+	resolution, groupIDs := &storepb.Resolution{TransactionId: t.identity.Id, CommitTimestamp: commitTimestamp}, t.groups.listIDs()
+	if isUrgent && t.usesLockTables && t.catalogChange == nil && t.catalogVersion == t.client.Mirror.GetLatestView().Catalog.Version {
+		resolution.CatalogVersion = t.catalogVersion
+	}
+	delay := lockReleaseDelay
+	if t.client.writePacer.isPacing() {
+		delay = pacedResolveDelay
+	} else if t.acquiredKeyCount == 0 {
+		delay = insertResolveDelay
+	}
+	for _, groupID := range groupIDs {
+		t.client.resolver.add(queuedResolution{groupID, resolution}, delay)
+	}
+	if isUrgent {
+		for _, groupID := range groupIDs {
+			t.client.resolver.sendQueued(groupID)
+		}
 	}
 }
 

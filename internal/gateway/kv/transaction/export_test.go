@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,7 +23,6 @@ const (
 	MaxFlushCount       = maxFlushCount
 	FlushThresholdBytes = flushThresholdBytes
 	FrozenTimeoutFactor = frozenTimeoutFactor
-	ResolveDelay        = maxResolveDelay
 )
 
 // BuildNextPrepare returns the request of the next flush, whose writes are in one group.
@@ -38,4 +38,25 @@ func (t *Transaction) BuildNextPrepare(test *testing.T) *storepb.PrepareRequest 
 // ConfirmDuplicate checks an outcome of the first flush, as if it had arrived before the view that replaces its epoch.
 func (t *Transaction) ConfirmDuplicate(groupID uint32, outcome *storepb.Outcome) error {
 	return (&flush{transaction: t, sequence: 1}).confirmDuplicate(&writeRequest{groupID: groupID, outcome: outcome})
+}
+
+// LoseLocks makes the leader of key's group forget the locks of a transaction without intents, as its crash would.
+func (t *Transaction) LoseLocks(test *testing.T, key []byte) {
+	owner, _ := t.client.Mirror.GetLatestView().Ranges.Find(key)
+	require.NoError(test, t.client.applyResolutions(test.Context(), owner.GroupID, []*storepb.Resolution{{TransactionId: t.identity.Id}}))
+}
+
+// ReplayFirstAcquire sends a late copy of a first request that locked key.
+func (t *Transaction) ReplayFirstAcquire(test *testing.T, key []byte) {
+	t.client.Drain()
+	view := t.client.Mirror.GetLatestView()
+	owner, _ := view.Ranges.Find(key)
+	call := t.client.NewLeaderCall(owner.GroupID, storepb.MethodAcquire, &storepb.AcquireRequest{
+		GroupId: owner.GroupID, RouteVersion: view.Timestamp, Transaction: t.identity, Sequence: 1,
+		Writes: storepb.AppendWrite(nil, storepb.Put, key, nil), ReadTimestamp: math.MaxUint64,
+	})
+	call.Flush()
+	outcome, err := call.Wait(test.Context())
+	require.NoError(test, err)
+	require.NotNil(test, outcome.Grant)
 }

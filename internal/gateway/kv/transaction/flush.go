@@ -9,6 +9,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metaclient"
 	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
 
@@ -41,28 +42,69 @@ func (s *bufferSet) getSizeBytes() (sizeBytes int) {
 	return sizeBytes
 }
 
-// flush sends one buffer of a transaction to the groups that own its keys.
-type flush struct {
-	transaction  *Transaction
-	statement    Statement
-	kind         flushKind
-	buffer       writeBuffer
-	sequence     uint32
-	sizeBytes    int
-	prefixHashes []uint64
-	waitCount    int
+func (s *bufferSet) countWrites() (count int) {
+	for kind := range s {
+		count += len(s[kind].writes)
+	}
+	return count
 }
 
-func (t *Transaction) newFlush(kind flushKind) *flush {
+// flush sends one buffer of a transaction to the groups that own its keys.
+type flush struct {
+	transaction *Transaction
+	statement   Statement
+	kind        flushKind
+	buffer      writeBuffer
+	sequence    uint32
+	sizeBytes   int
+	// escrowUpdates go to the groups of their locks in buffer.
+	escrowUpdates []escrowUpdate
+	// isUnlogged makes the flush only lock its keys, in the memory of their leaders. rowRead may then be set.
+	isUnlogged bool
+	rowRead    *storepb.RowRead
+	waitCount  int
+	// blockerID has blocked the last blockedCount+1 attempts.
+	blockerID    uint64
+	blockedCount int
+	rows         rowFlush
+	// hasUnansweredAttempt reports that a request was sent more often than it was answered.
+	hasUnansweredAttempt bool
+	// A range must be routable again by routeDeadline, which was set when waitCount was routeWaitCount.
+	routeDelays    wait.Backoff
+	routeDeadline  time.Time
+	routeWaitCount int
+}
+
+func (t *Transaction) takeSequence() uint32 {
 	t.sequence++
-	buffer := &t.buffers[kind]
-	f := &flush{
-		transaction: t, statement: t.statement, kind: kind, buffer: *buffer, sequence: t.sequence, sizeBytes: buffer.getSizeBytes(),
-		prefixHashes: t.footprint.getSample(),
+	return t.sequence
+}
+
+// newFlush returns a flush that prepares buffer.
+func (t *Transaction) newFlush(statement Statement, kind flushKind, buffer writeBuffer) *flush {
+	for index := range buffer.writes {
+		if write := &buffer.writes[index]; !write.kind.IsLock() {
+			t.footprint.AddKey(buffer.getKey(write))
+			t.access.AddWrite(buffer.getKey(write))
+		}
 	}
-	f.statement.isNoWait = kind == flushNoWaitLocks
-	*buffer = writeBuffer{}
+	return &flush{transaction: t, statement: statement, kind: kind, buffer: buffer, sequence: t.takeSequence(), sizeBytes: buffer.getSizeBytes()}
+}
+
+// takeFlush moves one of the statement's buffers into a flush.
+func (t *Transaction) takeFlush(kind flushKind) *flush {
+	f := t.newFlush(t.statement, kind, t.buffers[kind])
+	t.buffers[kind] = writeBuffer{}
+	t.reuse.assignRows(f)
 	return f
+}
+
+// beginFlushes must succeed before the statement prepares a write.
+func (t *Transaction) beginFlushes(ctx context.Context) error {
+	if t.err == nil && t.Fail(t.confirmSnapshot(ctx)) == nil {
+		return t.LogDeferredWrites(ctx)
+	}
+	return t.err
 }
 
 // startFlush starts a flush of each buffer that is not empty.
@@ -72,7 +114,7 @@ func (t *Transaction) startFlush() {
 		if len(buffer.writes) == 0 {
 			continue
 		}
-		f, previous := t.newFlush(kind), t.getLastTask()
+		f, previous := t.takeFlush(kind), t.getLastTask()
 		if f.sizeBytes >= flushThresholdBytes {
 			// The next buffer will probably be as large.
 			buffer.data = make([]byte, 0, min(len(f.buffer.data), flushThresholdBytes)*9/8)
@@ -84,49 +126,62 @@ func (t *Transaction) startFlush() {
 
 // flushAll returns once every buffered write is prepared.
 func (t *Transaction) flushAll(ctx context.Context) error {
-	if t.err == nil && len(t.tasks) > 0 {
+	if t.beginFlushes(ctx) == nil && len(t.tasks) > 0 {
 		t.startFlush()
 		return t.waitForTasks(ctx, 0)
 	}
 	for kind := range flushKindCount {
 		if t.err == nil && len(t.buffers[kind].writes) > 0 {
-			_ = t.Fail(t.newFlush(kind).run(ctx, nil))
+			_ = t.Fail(t.takeFlush(kind).run(ctx, nil))
 		}
 	}
 	return t.err
 }
 
 func (f *flush) run(ctx context.Context, previous *task) error {
+	prepare := f.prepareBuffer
+	if f.rows.prepared != nil {
+		prepare = f.prepareRows
+	}
+	if err := prepare(ctx, previous); err != nil {
+		return err
+	}
+	// This undoes nothing. It fences the unanswered attempts, if there were any.
+	return f.transaction.undo(ctx, f.sequence, f.sequence, false)
+}
+
+// prepareBuffer empties the buffer into requests, and sends them once previous, which may be nil, has ended.
+func (f *flush) prepareBuffer(ctx context.Context, previous *task) error {
 	client := f.transaction.client
 	requests, err := f.buildRequests(client.Mirror.GetLatestView())
 	if previous != nil {
 		<-previous.done
 		err = cmp.Or(previous.err, err)
 	}
-	delays := route.NewBackoff()
-	var deadline time.Time
 	for err == nil {
-		previousWaitCount := f.waitCount
 		requests, err = f.prepareAll(ctx, requests)
-		if err != nil {
+		if err != nil || len(requests) == 0 {
 			return err
 		}
-		if len(requests) == 0 {
-			// This undoes nothing. It fences the unanswered attempts, if there were any.
-			return f.transaction.undo(ctx, f.sequence, f.sequence, false)
-		}
-		// A wait for a lock is not time for which the range was frozen.
-		if deadline.IsZero() || f.waitCount > previousWaitCount {
-			deadline = time.Now().Add(frozenTimeoutFactor * client.UnavailableTimeout)
-		} else if time.Now().After(deadline) {
-			return errRangeFrozen
-		}
-		err = delays.Sleep(ctx)
-		if err == nil {
-			requests, err = f.reroute(ctx, requests)
-		}
+		requests, err = f.reroute(ctx, requests)
 	}
 	return err
+}
+
+// waitForRoutes sleeps after a refusal for a range move, and returns a fresh view.
+func (f *flush) waitForRoutes(ctx context.Context) (*metaclient.View, error) {
+	client := f.transaction.client
+	// A wait for a lock is not time for which the range was frozen.
+	if f.routeDeadline.IsZero() || f.waitCount > f.routeWaitCount {
+		f.routeDelays, f.routeWaitCount = route.NewBackoff(), f.waitCount
+		f.routeDeadline = time.Now().Add(frozenTimeoutFactor * client.UnavailableTimeout)
+	} else if time.Now().After(f.routeDeadline) {
+		return nil, errRangeFrozen
+	}
+	if err := f.routeDelays.Sleep(ctx); err != nil {
+		return nil, err
+	}
+	return client.RefreshView(ctx)
 }
 
 // prepareAll returns the requests that have to be rerouted, once each other is accepted or the statement has to restart anyway.
@@ -135,7 +190,7 @@ func (f *flush) prepareAll(ctx context.Context, pending []*writeRequest) (misrou
 		return nil, err
 	}
 	var duplicates []*writeRequest
-	for len(pending) > 0 {
+	for hasRechecked := false; len(pending) > 0; {
 		request := pending[0]
 		parts, err := f.repeatWhileBlocked(ctx, request)
 		if err != nil {
@@ -154,8 +209,9 @@ func (f *flush) prepareAll(ctx context.Context, pending []*writeRequest) (misrou
 		} else if err := f.convertOutcome(request); err != nil {
 			return nil, err
 		}
-		if len(pending) == 0 && slices.ContainsFunc(duplicates, f.isOutdated) {
-			pending, duplicates = duplicates, nil
+		// Each check of a locked duplicate counts as a wait, so two of them would outdate each other without end.
+		if len(pending) == 0 && !hasRechecked && slices.ContainsFunc(duplicates, f.isOutdated) {
+			pending, duplicates, hasRechecked = duplicates, nil, true
 		}
 	}
 	if len(duplicates) > 0 {
@@ -166,7 +222,7 @@ func (f *flush) prepareAll(ctx context.Context, pending []*writeRequest) (misrou
 
 // reroute groups the writes of refused requests again, with fresh routes.
 func (f *flush) reroute(ctx context.Context, refused []*writeRequest) ([]*writeRequest, error) {
-	view, err := f.transaction.client.RefreshView(ctx)
+	view, err := f.waitForRoutes(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -189,7 +245,7 @@ func (f *flush) reroute(ctx context.Context, refused []*writeRequest) ([]*writeR
 func (f *flush) buildRequests(view *metaclient.View) ([]*writeRequest, error) {
 	buffer := f.buffer
 	f.buffer = writeBuffer{}
-	if err := buffer.sortAndCollapse(); err != nil {
+	if err := buffer.sortAndCollapse(combineKinds); err != nil {
 		return nil, err
 	}
 	// One request is atomic, which spares deadlocks. If there are several anyway, short ones delay other writers less.
@@ -216,7 +272,7 @@ func (f *flush) buildRequests(view *metaclient.View) ([]*writeRequest, error) {
 			current = &writeRequest{groupID: owner.GroupID, routeVersion: view.Timestamp}
 			openRequests[owner.GroupID], requests = current, append(requests, current)
 		}
-		current.writes = storepb.AppendWrite(current.writes, write.kind, key, buffer.getValue(write))
+		current.writes = storepb.AppendWrite(current.writes, f.transaction.convertKind(write.kind), key, buffer.getValue(write))
 		current.addedCount++
 	}
 	return requests, nil

@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"cmp"
 	"sync"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
@@ -20,6 +21,11 @@ type groupWrites struct {
 	sequence uint32
 	// unansweredCount is the number of prepares that may still be applied.
 	unansweredCount int
+	// grant proves the transaction's locks in the leader's memory, whose sequences are at most lockSequence.
+	grant        *storepb.Grant
+	lockSequence uint32
+	// acquireCount is the number of requests that may have left a lock there.
+	acquireCount int
 }
 
 // update applies change to the record of a group. If outcome is not nil, it first advances the position.
@@ -47,6 +53,30 @@ func (s *groupSet) addUnanswered(groupID uint32, count int) {
 	})
 }
 
+// beginAcquire returns the grant that a request for locks must present.
+func (s *groupSet) beginAcquire(groupID, sequence uint32) (grant *storepb.Grant) {
+	_ = s.update(groupID, nil, func(group groupWrites) groupWrites {
+		grant, group.lockSequence = group.grant, sequence
+		group.acquireCount++
+		return group
+	})
+	return grant
+}
+
+func (s *groupSet) endAcquire(groupID uint32, outcome *storepb.Outcome, hasUnansweredAttempt bool) {
+	_ = s.update(groupID, nil, func(group groupWrites) groupWrites {
+		switch outcome.Code {
+		// Only these show that the leader has validated the previous grant.
+		case storepb.Code_CODE_OK, storepb.Code_CODE_CONFLICT, storepb.Code_CODE_BLOCKED, storepb.Code_CODE_DUPLICATE_KEY:
+			group.grant = cmp.Or(outcome.Grant, group.grant)
+		}
+		if outcome.Grant == nil && !hasUnansweredAttempt {
+			group.acquireCount--
+		}
+		return group
+	})
+}
+
 func (s *groupSet) recordPrepare(groupID, sequence uint32, outcome *storepb.Outcome) error {
 	return s.update(groupID, outcome, func(group groupWrites) groupWrites {
 		group.sequence = sequence
@@ -55,7 +85,16 @@ func (s *groupSet) recordPrepare(groupID, sequence uint32, outcome *storepb.Outc
 }
 
 func (s *groupSet) recordUndo(request *storepb.UndoRequest, outcome *storepb.Outcome) error {
+	if request.HasNoIntents {
+		outcome = nil
+	}
 	return s.update(request.GroupId, outcome, func(group groupWrites) groupWrites {
+		if !request.KeepsLocks {
+			group.lockSequence = min(group.lockSequence, request.AfterSequence)
+		}
+		if request.HasNoIntents {
+			return group
+		}
 		group.unansweredCount, group.sequence = 0, request.ThroughSequence
 		if outcome.ResumeIndex == 0 && !request.KeepsLocks {
 			group.sequence = request.AfterSequence
@@ -64,24 +103,25 @@ func (s *groupSet) recordUndo(request *storepb.UndoRequest, outcome *storepb.Out
 	})
 }
 
-// listAfter returns the start of an UndoRequest for each group that has intents after sequence, or may get some.
+// listAfter returns the start of an UndoRequest for each group that has intents or locks after sequence, or may get some.
 func (s *groupSet) listAfter(sequence uint32) (requests []*storepb.UndoRequest) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for groupID, group := range s.groups {
-		if group.sequence > sequence || group.unansweredCount > 0 {
-			requests = append(requests, &storepb.UndoRequest{GroupId: groupID, SetsFence: group.unansweredCount > 0})
+		mayHaveIntents := group.sequence > sequence || group.unansweredCount > 0
+		if mayHaveIntents || group.acquireCount > 0 && group.lockSequence > sequence {
+			requests = append(requests, &storepb.UndoRequest{GroupId: groupID, SetsFence: group.unansweredCount > 0, HasNoIntents: !mayHaveIntents})
 		}
 	}
 	return requests
 }
 
-// listIDs returns the groups that may have intents.
+// listIDs returns the groups that may have intents or locks.
 func (s *groupSet) listIDs() (groupIDs []uint32) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for groupID, group := range s.groups {
-		if group.position != nil || group.unansweredCount > 0 {
+		if group.position != nil || group.unansweredCount > 0 || group.acquireCount > 0 {
 			groupIDs = append(groupIDs, groupID)
 		}
 	}
@@ -100,8 +140,8 @@ func (s *groupSet) listPositions() []*metapb.Position {
 	return positions
 }
 
-func (s *groupSet) getPosition(groupID uint32) *metapb.Position {
+func (s *groupSet) get(groupID uint32) groupWrites {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.groups[groupID].position
+	return s.groups[groupID]
 }

@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
 
@@ -18,57 +21,193 @@ const (
 	maxDeadlockRestartCount = 32
 	// maxReportedReleaseCount bounds LockWaitRequest.Released.
 	maxReportedReleaseCount = 256
+	// A wait is reported to meta after minReportDelay, and then at doubling intervals of up to maxReportDelay. A transaction without
+	// locks is in no deadlock, so it starts with unlockedReportDelay and continues with maxReportDelay.
+	minReportDelay      = 10 * time.Millisecond
+	unlockedReportDelay = 100 * time.Millisecond
+	maxReportDelay      = metapb.LockPollInterval * 9 / 10
 )
 
-// lockWaiter is a transaction's part in meta's lock queues. It belongs to the running flush, if there is one.
+// lockWaiter is a transaction's part in the lock queues. It belongs to the running flush, if there is one.
 type lockWaiter struct {
-	// hasWaited reports that the transaction has met a lock, so that others are likely to wait for it in turn.
+	// hasWaited reports that meta knows of a wait of the transaction.
 	hasWaited bool
-	// grantedKey is a key on which the transaction was granted its turn and has no intent yet, or nil.
-	grantedKey []byte
-	// resolutions are those of the last wait. They go out with the next prepares and not earlier, so that
-	// the previous holder's intent keeps transactions that have not queued from taking the key.
-	resolutions []*storepb.Resolution
+	// isContended reports that other transactions are likely to wait for it.
+	isContended atomic.Bool
 	released    []*metapb.SequenceRange
+	turn        queueTurn
 	statementWaits
 }
 
 // statementWaits lasts for all attempts of one statement.
 type statementWaits struct {
-	// startTime is that of the first wait, and orders the statement in every queue.
+	// startTime is that of the first request for a lock, and orders the statement in every queue.
 	startTime int64
 	// The wait for key began at keyTime.
 	key     []byte
 	keyTime time.Time
+	// The leaders have reported a wait of recordedNanoseconds for recordedKey.
+	recordedKey         []byte
+	recordedNanoseconds int64
 	// deadlocked is the refusal whose wait made the statement the victim of a deadlock, until it has restarted.
 	deadlocked           *storepb.Outcome
 	deadlockRestartCount int
 	hasRestartedEarly    bool
 }
 
-// waitForBlockers returns when a blocked prepare should be repeated, with the resolutions that must precede it.
-func (t *Transaction) waitForBlockers(ctx context.Context, statement *Statement, refusal *storepb.Outcome) (*metapb.LockWaitReply, error) {
+func (w *statementWaits) getStartTime() int64 {
+	if w.startTime == 0 {
+		w.startTime = time.Now().UnixNano()
+	}
+	return w.startTime
+}
+
+// getFirstWait returns how long a leader may queue the first copy of a request.
+func (f *flush) getFirstWait() time.Duration {
+	delay := minReportDelay
+	if f.holdsNoRowLock() {
+		delay = unlockedReportDelay
+	}
+	return min(delay, cmp.Or(f.statement.LockTimeout, delay))
+}
+
+func (f *flush) holdsNoRowLock() bool { return f.sequence == 1 && len(f.buffer.writes) == 1 }
+
+// waitAndRepeat gives a blocked request a later outcome, after a wait for its key.
+func (f *flush) waitAndRepeat(ctx context.Context, request *writeRequest) (err error) {
+	t := f.transaction
 	blockedPrepares.Inc()
-	if statement.isNoWait {
-		resolutions, err := t.client.findResolutions(ctx, refusal.Blockers)
+	f.waitCount++
+	var resolutions []*storepb.Resolution
+	switch {
+	case f.kind == flushNoWaitLocks:
+		resolutions, err = t.client.findResolutions(ctx, request.outcome.Blockers)
 		if err == nil && len(resolutions) == 0 {
-			err = &LockUnavailableError{Key: refusal.Key}
+			err = &LockUnavailableError{Key: request.outcome.Key}
 		}
-		return &metapb.LockWaitReply{Resolutions: resolutions}, err
+	case !t.usesLockTables:
+		resolutions, err = t.waitForTurn(ctx, &f.statement, request.outcome)
+	case f.isUnlogged:
+		return f.waitAtLeader(ctx, request)
+	default:
+		return f.lockBlockedKeyAndRepeat(ctx, request)
 	}
-	waiter, now := &t.waiter, time.Now()
+	if err != nil {
+		return err
+	}
+	return f.resolveAndRepeat(ctx, request, resolutions)
+}
+
+// lockBlockedKeyAndRepeat queues for the key that has blocked a prepare, since a prepare never waits.
+func (f *flush) lockBlockedKeyAndRepeat(ctx context.Context, request *writeRequest) error {
+	waiter := &f.transaction.waiter
+	write, rest, err := storepb.NextWrite(request.writes)
+	for err == nil && !bytes.Equal(write.Key, request.outcome.Key) {
+		write, rest, err = storepb.NextWrite(rest)
+	}
+	unlogged := &flush{transaction: f.transaction, statement: f.statement, kind: f.kind, sequence: f.sequence, isUnlogged: true, rows: f.rows}
+	lock := &writeRequest{
+		groupID: request.groupID, routeVersion: request.routeVersion, writes: storepb.AppendWrite(nil, write.Kind, write.Key, nil),
+		maxWait: unlogged.getFirstWait(),
+	}
+	if err == nil {
+		err = f.yieldToBlocker(ctx, request.outcome)
+	}
+	if err == nil {
+		err = unlogged.resolveAndRepeat(ctx, lock, nil)
+	}
+	if err == nil {
+		err = unlogged.waitAtLeader(ctx, lock)
+	}
+	waiter.isContended.Store(true)
+	restarts := lock.outcome.GetCode() == storepb.Code_CODE_CONFLICT && f.statement.restartsOnConflict()
+	switch {
+	case err != nil:
+		return err
+	case restarts && f.sizeBytes < route.BulkWriteBytes && !waiter.hasRestartedEarly && f.rows.prepared == nil:
+		// This spares each writer of a hot row a prepare that would only lock its other keys.
+		waiter.hasRestartedEarly = true
+		return ErrRestartStatement
+	case lock.isDuplicate() && len(rest) > 0 || lock.isDuplicate() && !bytes.Equal(storepb.GetFirstKey(request.writes), write.Key):
+		// The other keys may have a conflict, so the request stays blocked until it has been split.
+		return nil
+	case !restarts && lock.outcome.Code != storepb.Code_CODE_OK:
+		request.outcome, request.waitCount = lock.outcome, f.waitCount
+		return nil
+	}
+	return f.resolveAndRepeat(ctx, request, nil)
+}
+
+// yieldToBlocker slows a large flush that one transaction blocks on key after key, while that is being resolved. Each attempt
+// costs as much as an accepted prepare.
+func (f *flush) yieldToBlocker(ctx context.Context, refusal *storepb.Outcome) error {
+	if f.sizeBytes < route.BulkWriteBytes || len(refusal.Holders) == 0 {
+		return nil
+	}
+	if id := refusal.Holders[0].Transaction.GetId(); id != f.blockerID {
+		f.blockerID, f.blockedCount = id, 0
+		return nil
+	}
+	f.blockedCount++
+	defer wait.Suspend(ctx).Resume()
+	return wait.Sleep(ctx, min(time.Duration(f.blockedCount)*minReportDelay, unlockedReportDelay))
+}
+
+// waitAtLeader repeats an unlogged request until it is not blocked. Meanwhile it reports each refusal to meta.
+func (f *flush) waitAtLeader(ctx context.Context, request *writeRequest) error {
+	t := f.transaction
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer t.endWait()
+	for request.isBlocked() {
+		refusal := request.outcome
+		report := t.beginWait(&f.statement, refusal, request.maxWait)
+		request.maxWait = min(max(2*request.maxWait, minReportDelay), maxReportDelay)
+		if f.holdsNoRowLock() {
+			request.maxWait = maxReportDelay
+		}
+		if timeout := f.statement.LockTimeout; timeout > 0 {
+			request.maxWait = min(request.maxWait, timeout-time.Since(t.waiter.keyTime))
+		}
+		if request.maxWait <= 0 {
+			return errLockTimeout
+		}
+		t.client.Go(func() {
+			if err := t.reportWait(ctx, request.groupID, report); err != nil {
+				cancel(err)
+			}
+		})
+		if err := f.resolveAndRepeat(ctx, request, nil); err != nil {
+			return t.waiter.recordVerdict(err, refusal)
+		}
+	}
+	return nil
+}
+
+// reportWait returns an error if meta ends the wait. It forwards the decisions of the holders, which their leader may have missed.
+// The next report makes up for a failure.
+func (t *Transaction) reportWait(ctx context.Context, groupID uint32, report *metapb.LockWaitRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*metapb.LockPollInterval)
+	defer cancel()
+	reply, _ := t.client.Meta.WaitForLock(ctx, report)
+	if reply.GetResult() == metapb.LockWaitResult_LOCK_WAIT_RESULT_GRANTED {
+		_ = t.client.applyResolutions(ctx, groupID, reply.Resolutions)
+	}
+	return t.convertWaitResult(reply.GetResult())
+}
+
+// beginWait records a refusal after a wait of up to elapsed, and returns its report for meta. endWait must follow.
+func (t *Transaction) beginWait(statement *Statement, refusal *storepb.Outcome, elapsed time.Duration) *metapb.LockWaitRequest {
+	waiter := &t.waiter
 	waiter.hasWaited = true
-	waiter.startTime = cmp.Or(waiter.startTime, now.UnixNano())
-	if !bytes.Equal(waiter.key, refusal.Key) {
-		waiter.key, waiter.keyTime = refusal.Key, now
-	}
-	if statement.LockTimeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadlineCause(ctx, waiter.keyTime.Add(statement.LockTimeout), errLockTimeout)
-		defer cancel()
+	waiter.isContended.Store(true)
+	if waiter.key == nil {
+		waiter.key, waiter.keyTime = refusal.Key, time.Now().Add(-elapsed)
+	} else if !bytes.Equal(waiter.key, refusal.Key) {
+		waiter.key, waiter.keyTime = refusal.Key, time.Now()
 	}
 	request := &metapb.LockWaitRequest{
-		Transaction: t.identity, Key: refusal.Key, Mode: refusal.RequestedMode, StartTime: waiter.startTime,
+		Transaction: t.identity, Key: refusal.Key, Mode: refusal.RequestedMode, StartTime: waiter.getStartTime(),
 		Holders: refusal.Holders, Blockers: refusal.Blockers, RestartableSequence: math.MaxUint32, Released: waiter.released,
 	}
 	if statement.IsRestartable && waiter.deadlocked == nil && waiter.deadlockRestartCount < maxDeadlockRestartCount {
@@ -77,25 +216,52 @@ func (t *Transaction) waitForBlockers(ctx context.Context, statement *Statement,
 	if locks := t.advisoryLocks.Load(); locks != nil {
 		request.AliasId = locks.owner.id.Load()
 		locks.rowTimer.start(waiter.keyTime)
-		defer locks.rowTimer.stop()
 	}
-	reply, err := t.client.waitInQueue(ctx, request)
-	switch reply.GetResult() {
-	case metapb.LockWaitResult_LOCK_WAIT_RESULT_GRANTED:
-		waiter.grantedKey = refusal.Key
+	return request
+}
+
+func (t *Transaction) endWait() {
+	if locks := t.advisoryLocks.Load(); locks != nil {
+		locks.rowTimer.stop()
+	}
+}
+
+// convertWaitResult returns the error with which meta has ended a wait, or nil.
+func (t *Transaction) convertWaitResult(result metapb.LockWaitResult) error {
+	switch result {
 	case metapb.LockWaitResult_LOCK_WAIT_RESULT_RESTART:
-		waiter.deadlocked = refusal
-		return nil, ErrRestartStatement
+		return errDeadlockVictim
 	case metapb.LockWaitResult_LOCK_WAIT_RESULT_DEADLOCK:
-		deadlocks.Inc()
-		return nil, errDeadlock
+		return errDeadlock
 	case metapb.LockWaitResult_LOCK_WAIT_RESULT_ABORTED:
-		return nil, cmp.Or(t.CheckStillPending(), error(errAborted))
+		return cmp.Or(t.CheckStillPending(), error(errAborted))
 	}
-	return reply, err
+	return nil
+}
+
+// recordVerdict returns err, which has ended the wait after refusal.
+func (w *lockWaiter) recordVerdict(err error, refusal *storepb.Outcome) error {
+	if errors.Is(err, errDeadlockVictim) {
+		w.deadlocked = refusal
+	} else if errors.Is(err, errDeadlock) {
+		deadlocks.Inc()
+	}
+	return err
+}
+
+// yieldToCycle keeps the victim of a deadlock from taking its released locks again before the others of the cycle do.
+func (t *Transaction) yieldToCycle(ctx context.Context) error {
+	if t.usesLockTables {
+		// At their old positions in a queue, two victims would pass its lock back and forth.
+		t.waiter.startTime = 0
+		return nil
+	}
+	_, err := t.waitForTurn(ctx, &t.statement, t.waiter.deadlocked)
+	return err
 }
 
 func (c *Client) waitInQueue(ctx context.Context, request *metapb.LockWaitRequest) (*metapb.LockWaitReply, error) {
+	defer wait.Suspend(ctx).Resume()
 	for {
 		callContext, cancel := context.WithTimeout(ctx, metapb.LockPollInterval+c.UnavailableTimeout)
 		reply, err := c.Meta.WaitForLock(callContext, request)
@@ -110,24 +276,6 @@ func (c *Client) waitInQueue(ctx context.Context, request *metapb.LockWaitReques
 	}
 }
 
-// mayRestartEarly reports whether the statement should restart without first locking the key on which it was
-// granted its turn. That saves a round of the group's log for each writer of a hot row. A turn can
-// expire, so a statement tries it only once.
-func (w *lockWaiter) mayRestartEarly(statement *Statement, reply *metapb.LockWaitReply) bool {
-	return statement.restartsOnConflict() && reply.CommitTimestamp > statement.readTimestamp && !w.hasRestartedEarly
-}
-
-// recordIntents follows the acceptance of packed writes.
-func (w *lockWaiter) recordIntents(packed []byte) {
-	for w.grantedKey != nil && len(packed) > 0 {
-		var write storepb.Write
-		write, packed, _ = storepb.NextWrite(packed)
-		if bytes.Equal(write.Key, w.grantedKey) {
-			w.grantedKey = nil
-		}
-	}
-}
-
 func (w *lockWaiter) recordRelease(after, through uint32) {
 	w.released = append(w.released[max(len(w.released)-maxReportedReleaseCount, 0):], &metapb.SequenceRange{After: after, Through: through})
 }
@@ -137,7 +285,7 @@ func (t *Transaction) leaveQueues(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, metapb.LockPollInterval)
 	defer cancel()
 	_ = t.client.Meta.ReleaseLocks(ctx, &metapb.LockReleaseRequest{TransactionId: t.identity.Id, Released: t.waiter.released})
-	t.waiter.grantedKey = nil
+	t.waiter.turn = queueTurn{}
 }
 
 // findResolutions aborts those of transactions that are abandoned, and returns the resolutions of all that have ended.
@@ -147,3 +295,6 @@ func (c *Client) findResolutions(ctx context.Context, transactions []*storepb.Tr
 	reply, err := c.Meta.Abort(callContext, metapb.ListTransactionRefs(transactions), true)
 	return reply.ListResolutions(transactions), route.ConvertMetaError(ctx, err)
 }
+
+// IsContended implements read.Transaction.
+func (t *Transaction) IsContended() bool { return t.waiter.isContended.Load() }

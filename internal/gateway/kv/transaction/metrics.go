@@ -18,7 +18,10 @@ var (
 	statementRestarts = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "ordex_kv_statement_restarts_total", Help: "Statements that ran again after a conflict or to end a deadlock.",
 	})
+	escrowUpdateCount = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ordex_kv_escrow_updates_total", Help: "Statements that updated a row under an escrow lock.",
+	})
 	blockedPrepares = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "ordex_kv_blocked_prepares_total", Help: "Prepares that met the intent of another transaction.",
+		Name: "ordex_kv_blocked_prepares_total", Help: "Prepares and lock requests that were refused for a lock of another transaction.",
 	})
 )

@@ -6,7 +6,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metaclient"
 	"ordex.invalid/ordex.git/internal/api/metapb"
-	"ordex.invalid/ordex.git/internal/base/version"
+	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/gateway/kv/read"
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
@@ -18,7 +18,7 @@ func (t *Transaction) GetVisibleSequence() (transactionID uint64, sequence uint3
 
 // HasVisibleWrites implements read.Transaction.
 func (t *Transaction) HasVisibleWrites(indexID uint32, prefixHash uint64) bool {
-	return t.visibleSequence > 0 && t.footprint.hasIndex(indexID) && t.footprint.mayHavePrefix(prefixHash)
+	return t.visibleSequence > 0 && t.footprint.MayContain(indexID, prefixHash)
 }
 
 // CheckStillPending returns nil if every intent of the transaction existed at the time of the call:
@@ -30,17 +30,9 @@ func (t *Transaction) CheckStillPending() error {
 	references := []*metapb.TransactionRef{metapb.NewTransactionRef(t.identity)}
 	snapshot := client.Mirror.RequestSnapshot()
 	defer snapshot.Release()
-	var reply *metapb.StatusReply
-	var err error
-	if client.Node.GetClusterVersion() >= version.Integrity {
-		reply, err = client.Meta.ConfirmStatuses(ctx, references)
-	}
+	reply, err := client.Meta.ConfirmStatuses(ctx, references)
 	view, viewError := snapshot.Wait(ctx)
-	err = cmp.Or(err, viewError)
-	if err == nil && reply == nil {
-		reply, err = client.Meta.GetStatuses(ctx, references, view.Timestamp)
-	}
-	if err != nil {
+	if err := cmp.Or(err, viewError); err != nil {
 		return route.ConvertMetaError(client.Context(), err)
 	}
 	if err := convertOwnDecision(reply.Statuses[0].Decision); err != nil {
@@ -68,7 +60,7 @@ func convertOwnDecision(decision metapb.Decision) error {
 
 // GetPosition implements read.Transaction.
 func (t *Transaction) GetPosition(group *metaclient.Group) (*metapb.Position, error) {
-	position := t.groups.getPosition(group.Id)
+	position := t.groups.get(group.Id).position
 	if position != nil && position.GetEpoch() < group.Epoch {
 		return nil, errEpochChanged
 	}
@@ -76,7 +68,7 @@ func (t *Transaction) GetPosition(group *metaclient.Group) (*metapb.Position, er
 }
 
 // MoveTo makes next the reader of the later statements. The previous reader goes on seeing only the
-// statements that have finished so far, and must end before the transaction does.
+// statements that have finished so far, and must end before the transaction does. It sees no deferred write.
 func (t *Transaction) MoveTo(next *read.Reader) {
 	t.reader.SetTransaction(earlierWrites{t, t.visibleSequence})
 	next.SetTransaction(t)
@@ -84,8 +76,9 @@ func (t *Transaction) MoveTo(next *read.Reader) {
 }
 
 // GetEarlierWrites returns the transaction as the current statement reads it, also after EndStatement.
+// LogDeferredWrites must precede that.
 func (t *Transaction) GetEarlierWrites() read.Transaction {
-	return earlierWrites{t, t.statement.visibleSequence}
+	return earlierWrites{t, t.statement.start.sequence}
 }
 
 // earlierWrites is a transaction as of a sequence.
@@ -102,4 +95,11 @@ func (w earlierWrites) HasVisibleWrites(indexID uint32, prefixHash uint64) bool 
 	return w.sequence > 0 && w.Transaction.HasVisibleWrites(indexID, prefixHash)
 }
 
-func (w earlierWrites) Rollback() {}
+func (w earlierWrites) FindDeferredWrite(_, _ []byte) (storepb.Write, bool) {
+	return storepb.Write{}, false
+}
+
+func (w earlierWrites) LogDeferredWrites(context.Context) error { return nil }
+func (w earlierWrites) HasDeferredUpdate(_, _ []byte) bool      { return false }
+func (w earlierWrites) IsRowLockPending() bool                  { return false }
+func (w earlierWrites) Rollback()                               {}

@@ -26,6 +26,7 @@ func TestReadsOfOwnWritesAreValidatedByTheLeader(t *testing.T) {
 	writes := client.BeginTransaction(reader)
 	writes.Insert(key, []byte("value"))
 	require.NoError(t, writes.EndStatement(t.Context()))
+	require.NoError(t, writes.LogDeferredWrites(t.Context()))
 	kvtest.RequireValues(t, reader, []string{"value"}, key)
 
 	transaction.AbortAndRemoveIntents(t, writes)

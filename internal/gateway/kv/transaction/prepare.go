@@ -2,15 +2,17 @@ package transaction
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/monotonic"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
-	"ordex.invalid/ordex.git/internal/base/transport"
-	"ordex.invalid/ordex.git/internal/base/version"
+	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
 
@@ -23,6 +25,9 @@ type writeRequest struct {
 	// addedCount is the number of writes with which the request was built.
 	addedCount int
 	skipLocked *storepb.SkipLocked
+	// referencedKeys and maxWait belong to an unlogged request.
+	referencedKeys [][]byte
+	maxWait        time.Duration
 	// outcome is the last answer of the group.
 	outcome *storepb.Outcome
 	// waitCount is that of the flush when outcome arrived.
@@ -44,7 +49,11 @@ func (r *writeRequest) splitAtBlockedKey() *writeRequest {
 	return &writeRequest{groupID: r.groupID, routeVersion: r.routeVersion, writes: second}
 }
 
-func (r *writeRequest) findValue(key []byte) []byte {
+// findValue returns a copy of the value of key. An unlogged request leaves its values in the buffer.
+func (f *flush) findValue(r *writeRequest, key []byte) []byte {
+	if write, _ := f.buffer.findKey(key); write != nil {
+		return bytes.Clone(f.buffer.getValue(write))
+	}
 	for write, rest, err := storepb.NextWrite(r.writes); err == nil; write, rest, err = storepb.NextWrite(rest) {
 		if bytes.Equal(write.Key, key) {
 			return bytes.Clone(write.Value)
@@ -68,47 +77,59 @@ func (r *writeRequest) needsRerouting() bool {
 	return r.outcome.Code == storepb.Code_CODE_STALE_ROUTE || r.outcome.Code == storepb.Code_CODE_FROZEN
 }
 
+func (r *writeRequest) isBlocked() bool   { return r.outcome.Code == storepb.Code_CODE_BLOCKED }
+func (r *writeRequest) isDuplicate() bool { return r.outcome.Code == storepb.Code_CODE_DUPLICATE_KEY }
+
 // sendRequests sends all requests at once, and returns when each has an outcome.
 func (f *flush) sendRequests(ctx context.Context, requests []*writeRequest) error {
 	t := f.transaction
-	// Holding back a transaction that others wait for would delay them all.
-	client, isPaced := t.client, f.sizeBytes < route.BulkWriteBytes && !t.waiter.hasWaited
 	calls := make([]*route.LeaderCall, len(requests))
-	var conns []*transport.Conn
-	for i, request := range requests {
-		if isPaced {
-			client.resolver.appendDue(request.groupID, f.prefixHashes)
-		} else if len(t.waiter.resolutions) > 0 && f.sizeBytes < route.BulkWriteBytes {
-			// If they are lost, the prepare is blocked again.
-			client.resolver.appendForeign(request.groupID, t.waiter.resolutions)
-		}
-		calls[i] = f.newCall(request)
-		if isPaced {
-			conns = append(conns, calls[i].GetConn())
-		} else if len(request.writes) >= route.BulkWriteBytes {
-			calls[i].Flush()
+	appendCalls := func() {
+		for i, request := range requests {
+			t.client.resolver.appendQueued(request.groupID)
+			calls[i] = f.newCall(request)
+			if len(request.writes) >= route.BulkWriteBytes {
+				calls[i].Flush()
+			}
 		}
 	}
+	startTime := monotonic.Now()
+	// Holding back a transaction that others wait for would delay them all.
+	isPaced := !f.isUnlogged && f.sizeBytes < route.BulkWriteBytes && !t.IsContended()
 	if isPaced {
-		client.writeRequests.beginWrite(phasePrepare, func() { flushConns(conns) })
-		defer client.writeRequests.endWrite(phasePrepare)
+		t.client.writePacer.beginWrite(phasePrepare, appendCalls)
+		defer t.client.writePacer.endWrite()
 	} else {
+		appendCalls()
+	}
+	if t.IsContended() {
 		flushCalls(calls)
-		t.waiter.resolutions = nil
+	} else {
+		flushCoalesced(calls)
+	}
+	// A leader has more to do than meta, and so gets its request first.
+	if f.statement.isTentative {
+		t.reader.StartSnapshotCall()
 	}
 	for i, request := range requests {
 		if err := f.receiveOutcome(ctx, request, calls[i]); err != nil {
 			return err
 		}
 	}
+	if isPaced && slices.ContainsFunc(requests, (*writeRequest).isPrepared) {
+		t.client.writeLatencies.record(phasePrepare, startTime)
+	}
 	return nil
 }
 
-// flushConns skips nil. Flushing a connection whose buffer is empty costs no write.
-func flushConns(conns []*transport.Conn) {
-	for _, conn := range conns {
-		if conn != nil {
-			conn.Flush()
+func (r *writeRequest) isPrepared() bool { return r.outcome.Code == storepb.Code_CODE_OK }
+
+// flushCoalesced is flushCalls, but also shares the writes with other sessions.
+func flushCoalesced(calls []*route.LeaderCall) {
+	for index, call := range calls {
+		conn := call.GetConn()
+		if conn != nil && !slices.ContainsFunc(calls[:index], func(earlier *route.LeaderCall) bool { return earlier.GetConn() == conn }) {
+			conn.FlushCoalesced()
 		}
 	}
 }
@@ -121,35 +142,59 @@ func flushCalls(calls []*route.LeaderCall) {
 }
 
 func (f *flush) newCall(request *writeRequest) *route.LeaderCall {
+	if f.isUnlogged {
+		return f.newAcquireCall(request)
+	}
 	t := f.transaction
 	t.groups.addUnanswered(request.groupID, 1)
 	return t.client.NewLeaderCall(request.groupID, storepb.MethodPrepare, &storepb.PrepareRequest{
 		GroupId: request.groupID, RouteVersion: request.routeVersion, Writes: request.writes, Transaction: t.identity, Sequence: f.sequence,
 		ReadTimestamp: f.statement.readTimestamp, LocksOnConflict: f.statement.restartsOnConflict(), SkipLocked: request.skipLocked,
-		ChecksDeletions: f.kind == flushDeletionChecks, ReportsLockedDuplicates: t.client.Node.GetClusterVersion() >= version.Integrity,
+		ChecksDeletions: f.kind == flushDeletionChecks, ReportsLockedDuplicates: true, Grant: t.groups.get(request.groupID).grant,
+		EscrowUpdates: f.listEscrowUpdates(request.writes), LocksOnlyConflicts: f.rows.conflictingKeys != nil,
 	})
 }
 
 // receiveOutcome sets the outcome of request, and records the intents that the group has added.
 func (f *flush) receiveOutcome(ctx context.Context, request *writeRequest, call *route.LeaderCall) (err error) {
 	t := f.transaction
-	request.outcome, err = call.Wait(ctx)
-	if err != nil {
+	if request.maxWait > 0 {
+		defer wait.Suspend(ctx).Resume()
+	}
+	previous, startTime := request.outcome, monotonic.Now()
+	if request.outcome, err = call.Wait(ctx); err != nil {
+		if f.isUnlogged && previous.GetCode() == storepb.Code_CODE_BLOCKED {
+			t.recordWait(&storepb.KeyWait{Key: previous.Key, Nanoseconds: int64(monotonic.Now() - startTime)})
+		}
 		return err
 	}
+	for _, part := range request.outcome.Waits {
+		t.recordWait(part)
+	}
 	request.waitCount = f.waitCount
-	if !call.HasUnansweredAttempt {
+	f.hasUnansweredAttempt = f.hasUnansweredAttempt || call.HasUnansweredAttempt
+	if request.outcome.HasWaiters {
+		t.waiter.isContended.Store(true)
+	}
+	if f.isUnlogged {
+		t.areLockTablesFull.CompareAndSwap(false, request.outcome.AreLockTablesFull)
+		t.groups.endAcquire(request.groupID, request.outcome, call.HasUnansweredAttempt)
+	} else if !call.HasUnansweredAttempt {
 		t.groups.addUnanswered(request.groupID, -1)
 	}
 	if request.outcome.Code == storepb.Code_CODE_CONFLICT && f.statement.restartsOnConflict() {
-		t.hasConflict.Store(true)
+		// The prepare that follows the lock of a row's primary key reports the conflict again.
+		if !f.isUnlogged || f.rows.conflictingKeys == nil {
+			t.hasConflict.Store(true)
+		}
 	} else if request.outcome.Code != storepb.Code_CODE_OK {
 		return nil
 	}
-	if f.kind == flushDeletionChecks {
+	if f.isUnlogged || f.kind == flushDeletionChecks {
 		return nil
 	}
-	t.waiter.recordIntents(request.writes)
+	f.rows.recordConflicts(request.outcome, &t.hasSkippedRows)
+	t.waiter.turn.recordIntents(request.writes)
 	return t.groups.recordPrepare(request.groupID, f.sequence, request.outcome)
 }
 
@@ -163,13 +208,12 @@ func (f *flush) isOutdated(request *writeRequest) bool {
 // repeatWhileBlocked waits for the blockers of request and repeats it, until it has another outcome. It returns the
 // parts that it has split off, in key order.
 func (f *flush) repeatWhileBlocked(ctx context.Context, request *writeRequest) (parts []*writeRequest, err error) {
-	t := f.transaction
 	if f.isOutdated(request) {
-		if err := f.resolveAndRepeat(ctx, request, t.waiter.resolutions); err != nil {
+		if err := f.resolveAndRepeat(ctx, request, nil); err != nil {
 			return nil, err
 		}
 	}
-	for request.outcome.Code == storepb.Code_CODE_BLOCKED {
+	for request.isBlocked() {
 		// A request is accepted only if all its keys are free at once, which may never be while short transactions take them in turn.
 		if f.waitCount > 0 {
 			if part := request.splitAtBlockedKey(); part != nil {
@@ -180,18 +224,7 @@ func (f *flush) repeatWhileBlocked(ctx context.Context, request *writeRequest) (
 				continue
 			}
 		}
-		t.client.resolver.recordContention(request.groupID)
-		reply, err := t.waitForBlockers(ctx, &f.statement, request.outcome)
-		if err != nil {
-			return nil, err
-		}
-		t.waiter.resolutions = reply.Resolutions
-		f.waitCount++
-		if f.sizeBytes < route.BulkWriteBytes && t.waiter.mayRestartEarly(&f.statement, reply) {
-			t.waiter.hasRestartedEarly = true
-			return nil, ErrRestartStatement
-		}
-		if err := f.resolveAndRepeat(ctx, request, reply.Resolutions); err != nil {
+		if err := f.waitAndRepeat(ctx, request); err != nil {
 			return nil, err
 		}
 	}
@@ -217,17 +250,22 @@ func (f *flush) convertOutcome(request *writeRequest) error {
 		return route.ErrSnapshotTooOld
 	case code == storepb.Code_CODE_FENCED:
 		return errAborted
+	case code == storepb.Code_CODE_LOCK_TABLES_FULL:
+		return errLockTablesFull
+	case code == storepb.Code_CODE_LOCKS_LOST:
+		// An abort or an expired snapshot also ends the locks.
+		return cmp.Or(t.CheckStillPending(), error(errLocksLost))
 	case code != storepb.Code_CODE_CONFLICT && code != storepb.Code_CODE_DUPLICATE_KEY:
 		return newRefusalError(request.groupID, outcome)
-	case t.hasConflict.Load():
+	case f.statement.restartsOnConflict() && t.HasConflict():
 		return nil
-	case code == storepb.Code_CODE_CONFLICT && (!outcome.IsDuplicate || !f.statement.IsPlainInsert):
+	case code == storepb.Code_CODE_CONFLICT && (!outcome.IsDuplicate || !f.statement.IsPlainInsert || t.access.HidesNewKey(outcome.Key)):
 		return errConflict
 	}
 	if err := f.confirmDuplicate(request); err != nil {
 		return err
 	}
-	return &KeyExistsError{Key: outcome.Key, Value: request.findValue(outcome.Key)}
+	return &KeyExistsError{Key: outcome.Key, Value: f.findValue(request, outcome.Key)}
 }
 
 // confirmDuplicate returns nil if the key of request's outcome existed at some time during the statement.

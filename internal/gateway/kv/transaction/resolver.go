@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -16,135 +16,121 @@ import (
 	"ordex.invalid/ordex.git/internal/base/transport"
 )
 
+// A decision that nobody is known to wait for shares the socket write of another request, if one follows within a delay. That is
+// longer for a transaction that took no lock before its commit, which has usually only inserted rows. It is longest while writes are paced:
+// among hundreds of stores the next request takes tens of ms, and a message of its own costs a store as much as ten keys.
 const (
-	// minResolveDelay lets the resolutions of a group share one log entry.
-	minResolveDelay = 25 * time.Millisecond
-	// maxResolveDelay is how long they wait to share the socket write of a prepare. Until they are applied,
-	// read requests name the commits.
-	maxResolveDelay = 250 * time.Millisecond
-	// For contentionPeriod after a blocked prepare, its store gets resolutions after minResolveDelay, since
-	// an intent costs the writers of other gateways a call to meta.
-	contentionPeriod = 2 * time.Second
-	// overlapSearchCount bounds the queued resolutions that a prepare is compared with.
-	overlapSearchCount = 256
+	lockReleaseDelay   = 2 * time.Millisecond
+	insertResolveDelay = 10 * time.Millisecond
+	pacedResolveDelay  = 60 * time.Millisecond
 )
 
 type queuedResolution struct {
 	groupID    uint32
 	resolution *storepb.Resolution
-	// prefixHashes are some or all of those that the transaction wrote.
-	prefixHashes []uint64
 }
 
 // resolver sends the decisions of transactions to the leaders of their groups. Nothing acknowledges them:
 // meta has every decision, and a group's sweeper or a blocked writer fetches a lost one.
 type resolver struct {
 	client *Client
-	mutex  sync.Mutex
-	queues map[*transport.Peer]*resolutionQueue
+	// queues maps a *transport.Peer to its *resolutionQueue.
+	queues sync.Map
 }
 
 // resolutionQueue holds the resolutions for one store.
 type resolutionQueue struct {
 	peer *transport.Peer
+	// hasEntries spares most requests the mutex.
+	hasEntries atomic.Bool
 
 	mutex   sync.Mutex
 	entries []queuedResolution
-	// timer runs while there are entries, of which the first was added at firstTime.
-	timer                        *time.Timer
-	firstTime, contentionEndTime monotonic.Instant
+	// timer runs until dueTime while there are entries.
+	timer   *time.Timer
+	dueTime monotonic.Instant
 }
 
-// withQueue calls use with the locked queue of the group's presumed leader, if it has one.
-func (r *resolver) withQueue(groupID uint32, use func(*resolutionQueue)) {
+// findQueue returns the queue of the group's presumed leader, or nil if it has none.
+func (r *resolver) findQueue(groupID uint32) *resolutionQueue {
 	leader := r.client.GetLatestTable().GetGroup(groupID).GetPresumedLeader()
 	if leader == nil {
+		return nil
+	}
+	queue, isFound := r.queues.Load(leader.WritePeer)
+	if !isFound {
+		queue, _ = r.queues.LoadOrStore(leader.WritePeer, &resolutionQueue{peer: leader.WritePeer})
+	}
+	return queue.(*resolutionQueue)
+}
+
+func (r *resolver) add(entry queuedResolution, delay time.Duration) {
+	q, dueTime := r.findQueue(entry.groupID), monotonic.Now()+delay
+	if q == nil {
 		return
 	}
-	queue := r.getOrAddQueue(leader.Store.WritePeer)
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	use(queue)
-}
-
-func (r *resolver) getOrAddQueue(peer *transport.Peer) *resolutionQueue {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.queues[peer] == nil {
-		r.queues[peer] = &resolutionQueue{peer: peer, contentionEndTime: monotonic.Now()}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.entries = append(q.entries, entry)
+	q.hasEntries.Store(true)
+	if q.timer == nil {
+		q.timer, q.dueTime = time.AfterFunc(delay, q.send), dueTime
+	} else if len(q.entries) == 1 || dueTime < q.dueTime {
+		q.dueTime = dueTime
+		q.timer.Reset(delay)
 	}
-	return r.queues[peer]
 }
 
-func (r *resolver) add(entry queuedResolution) {
-	r.withQueue(entry.groupID, func(q *resolutionQueue) {
-		q.entries = append(q.entries, entry)
-		if len(q.entries) > 1 {
-			return
-		}
-		q.firstTime = monotonic.Now()
-		delay := maxResolveDelay
-		if q.firstTime < q.contentionEndTime {
-			delay = minResolveDelay
-		}
-		q.timer = time.AfterFunc(delay, q.send)
-	})
-}
-
-func (r *resolver) recordContention(groupID uint32) {
-	r.withQueue(groupID, func(q *resolutionQueue) { q.contentionEndTime = monotonic.Now() + contentionPeriod })
-}
-
-// appendDue buffers the queued resolutions ahead of a prepare of prefixHashes, which the caller flushes,
-// if they have waited long enough or if one of their intents may block it.
-func (r *resolver) appendDue(groupID uint32, prefixHashes []uint64) {
-	mayBlock := func(entry queuedResolution) bool {
-		return entry.groupID == groupID && slices.ContainsFunc(entry.prefixHashes, func(hash uint64) bool { return slices.Contains(prefixHashes, hash) })
+// appendQueued buffers the queued resolutions ahead of a request to a group's leader, which the caller flushes.
+func (r *resolver) appendQueued(groupID uint32) {
+	if queue := r.findQueue(groupID); queue != nil {
+		queue.appendEntries()
 	}
-	r.withQueue(groupID, func(q *resolutionQueue) {
-		if monotonic.Now()-q.firstTime >= minResolveDelay || slices.ContainsFunc(q.entries[max(len(q.entries)-overlapSearchCount, 0):], mayBlock) {
-			q.appendEntriesLocked()
-		}
-	})
 }
 
-// appendForeign buffers the resolutions of other transactions ahead of a prepare, which the caller flushes.
-func (r *resolver) appendForeign(groupID uint32, resolutions []*storepb.Resolution) {
-	r.withQueue(groupID, func(q *resolutionQueue) { q.appendMessage(groupID, resolutions) })
-}
-
-// sendAll empties the queues.
-func (r *resolver) sendAll() {
-	r.mutex.Lock()
-	queues := slices.Collect(maps.Values(r.queues))
-	r.mutex.Unlock()
-	for _, queue := range queues {
+// sendQueued empties the queue of a group's leader.
+func (r *resolver) sendQueued(groupID uint32) {
+	if queue := r.findQueue(groupID); queue != nil {
 		queue.send()
 	}
 }
 
+// sendAll empties the queues.
+func (r *resolver) sendAll() {
+	for _, queue := range r.queues.Range {
+		queue.(*resolutionQueue).send()
+	}
+}
+
 func (q *resolutionQueue) send() {
-	q.mutex.Lock()
-	q.appendEntriesLocked()
-	q.mutex.Unlock()
+	q.appendEntries()
 	q.peer.Flush()
 }
 
-func (q *resolutionQueue) appendEntriesLocked() {
-	if len(q.entries) == 0 {
-		return
+func (q *resolutionQueue) takeEntries() (entries []queuedResolution) {
+	if !q.hasEntries.Load() {
+		return nil
 	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	q.timer.Stop()
-	slices.SortStableFunc(q.entries, func(a, b queuedResolution) int { return cmp.Compare(a.groupID, b.groupID) })
-	var resolutions []*storepb.Resolution
-	for index, entry := range q.entries {
+	q.hasEntries.Store(false)
+	entries, q.entries = q.entries, nil
+	return entries
+}
+
+// appendEntries encodes without the mutex. A request that overtakes a decision is treated as if that were lost.
+func (q *resolutionQueue) appendEntries() {
+	entries := q.takeEntries()
+	slices.SortFunc(entries, func(a, b queuedResolution) int { return cmp.Compare(a.groupID, b.groupID) })
+	resolutions := make([]*storepb.Resolution, 0, len(entries))
+	for index, entry := range entries {
 		resolutions = append(resolutions, entry.resolution)
-		if index == len(q.entries)-1 || q.entries[index+1].groupID != entry.groupID {
+		if index == len(entries)-1 || entries[index+1].groupID != entry.groupID {
 			q.appendMessage(entry.groupID, resolutions)
 			resolutions = resolutions[:0]
 		}
 	}
-	q.entries = slices.Delete(q.entries, 0, len(q.entries))
 }
 
 func (q *resolutionQueue) appendMessage(groupID uint32, resolutions []*storepb.Resolution) {

@@ -10,17 +10,29 @@ import (
 
 // Savepoint is a point between two statements of a transaction. The zero value is its beginning.
 type Savepoint struct {
-	sequence   uint32
-	tableCount int
+	sequence          uint32
+	preconditionCount int
+	deferred          writeBuffer
+	escrow            escrowUpdates
+}
+
+// CountAddedBytes returns the memory that s keeps beyond that of the earlier savepoint previous, once its deferred writes are prepared.
+func (s Savepoint) CountAddedBytes(previous Savepoint) int {
+	if len(previous.deferred.data) > 0 && len(s.deferred.data) > 0 && &previous.deferred.data[0] == &s.deferred.data[0] {
+		return s.deferred.getSizeBytes() - previous.deferred.getSizeBytes()
+	}
+	return s.deferred.getSizeBytes()
 }
 
 // GetSavepoint returns the point after the last finished statement.
-func (t *Transaction) GetSavepoint() Savepoint { return Savepoint{t.visibleSequence, len(t.tables)} }
+func (t *Transaction) GetSavepoint() Savepoint {
+	return Savepoint{t.visibleSequence, len(t.preconditions), t.deferred, t.escrow}
+}
 
 // RollBackTo undoes the writes and releases the locks after savepoint. It is legal after an error. If ctx
 // ends first, the work goes on in the background, but the transaction stays failed.
 func (t *Transaction) RollBackTo(ctx context.Context, savepoint Savepoint) error {
-	if errors.Is(t.err, errAborted) || errors.Is(t.err, errEpochChanged) || errors.Is(t.err, errTransactionFinished) {
+	if errors.Is(t.err, errAborted) || errors.Is(t.err, errEpochChanged) || errors.Is(t.err, errLocksLost) || errors.Is(t.err, errTransactionFinished) {
 		return t.err
 	}
 	t.startUndo(savepoint, false)
@@ -31,12 +43,21 @@ func (t *Transaction) RollBackTo(ctx context.Context, savepoint Savepoint) error
 	return t.err
 }
 
+// RollBackStatement is RollBackTo the start of the current statement.
+func (t *Transaction) RollBackStatement(ctx context.Context) error {
+	return t.RollBackTo(ctx, t.statement.start)
+}
+
 // startUndo clears the transaction's error, and undoes the writes after savepoint in the background.
 func (t *Transaction) startUndo(savepoint Savepoint, keepsLocks bool) {
 	mayBeQueued := t.err != nil && !keepsLocks
-	t.err, t.buffers = nil, bufferSet{}
-	t.tables = t.tables[:savepoint.tableCount]
+	t.err, t.buffers, t.deferred, t.escrow = nil, bufferSet{}, savepoint.deferred, savepoint.escrow
+	t.checkedLocks = writeBuffer{}
+	t.ForgetLockedRow()
+	t.preconditions = t.preconditions[:savepoint.preconditionCount]
 	t.hasConflict.Store(false)
+	t.hasSkippedRows.Store(false)
+	t.reuse = rowReuse{}
 	previous := t.cancelTasks()
 	after, through := savepoint.sequence, t.sequence
 	if previous == nil && (after == through || !mayBeQueued && len(t.groups.listAfter(after)) == 0) {
@@ -46,6 +67,7 @@ func (t *Transaction) startUndo(savepoint Savepoint, keepsLocks bool) {
 		if previous != nil {
 			<-previous.done
 		}
+		t.hasSkippedRows.Store(false)
 		if keepsLocks {
 			return t.undo(ctx, after, through, true)
 		}

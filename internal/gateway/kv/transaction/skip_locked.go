@@ -1,11 +1,13 @@
 package transaction
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/monotonic"
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
@@ -16,26 +18,30 @@ const (
 	// maxSkipRestartCount is the number of restarts after which a statement also skips the keys that were locked at any
 	// time since its snapshot. In a busy queue every attempt meets one.
 	maxSkipRestartCount = 2
+	// It does so from the start within maxInstantSkipAge, unless it has waited. PostgreSQL could have met each of those locks too.
+	maxInstantSkipAge = 250 * time.Millisecond
+	// maxCheckedLockCount bounds Transaction.checkedLocks, which is searched linearly.
+	maxCheckedLockCount = 128
 )
 
 // LockAvailable locks the first maxCount of keys that are available, without waiting for any, and returns
 // their indexes. keys may repeat.
 //
 // A key is unavailable if another transaction holds it during the call. One that changed earlier is locked, and
-// restarts the statement.
+// restarts the statement, unless skipsChangedKeys.
 func (t *Transaction) LockAvailable(ctx context.Context, keys [][]byte, mode storepb.LockMode, maxCount int) (indexes []int, err error) {
 	if err := t.waitForTasks(ctx, 0); err != nil {
 		return nil, err
 	}
 	// A statement that can restart skips the keys with a version above its read timestamp.
 	statement := t.statement
-	if statement.restartsOnConflict() && t.restartCount < maxSkipRestartCount && len(keys) > 0 {
+	if statement.restartsOnConflict() && !t.skipsChangedKeys() && len(keys) > 0 {
 		statement.readTimestamp, err = t.client.getLatestTimestamp(ctx)
 		if err != nil {
 			return nil, t.Fail(err)
 		}
 	}
-	isLocked := map[string]bool{}
+	isLocked := make(map[string]bool, len(keys))
 	for index := 0; index < len(keys) && len(indexes) < maxCount; index++ {
 		for _, isKnown := isLocked[string(keys[index])]; !isKnown; _, isKnown = isLocked[string(keys[index])] {
 			if err := t.tryLocks(ctx, statement, keys[index:], mode, maxCount-len(indexes), isLocked); err != nil {
@@ -46,13 +52,30 @@ func (t *Transaction) LockAvailable(ctx context.Context, keys [][]byte, mode sto
 			indexes = append(indexes, index)
 		}
 	}
-	if statement.readTimestamp > t.statement.readTimestamp {
-		// These locks are held already, so their flush only looks for versions above the snapshot.
+	if t.usesLockTables || statement.readTimestamp > t.statement.readTimestamp {
+		// These locks are held already. The end of the statement has them logged, after a search for versions above the snapshot if that is due.
 		for _, index := range indexes {
 			t.Lock(keys[index], mode)
 		}
 	}
 	return indexes, nil
+}
+
+func (t *Transaction) skipsChangedKeys() bool {
+	isInstant := t.statement.WaitsOnlyForRows && t.waiter.recordedKey == nil && monotonic.Now()-t.statement.startTime < maxInstantSkipAge
+	return isInstant || t.restartCount >= maxSkipRestartCount
+}
+
+// useCheckedLock reports whether write needs no request. The leader must know of an insert or a deletion.
+func (t *Transaction) useCheckedLock(write *bufferedWrite, key []byte) bool {
+	for index := range t.checkedLocks.writes {
+		held := &t.checkedLocks.writes[index]
+		if (write.kind == storepb.Put || write.kind.IsLock()) && held.kind.GetLockMode().Includes(write.kind.GetLockMode()) && bytes.Equal(t.checkedLocks.getKey(held), key) {
+			write.groupID = held.groupID
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Client) getLatestTimestamp(ctx context.Context) (uint64, error) {
@@ -67,15 +90,14 @@ func (c *Client) getLatestTimestamp(ctx context.Context) (uint64, error) {
 
 // tryLocks is one round of LockAvailable. It adds the keys that it has locked or skipped to isLocked.
 func (t *Transaction) tryLocks(ctx context.Context, statement Statement, keys [][]byte, mode storepb.LockMode, maxCount int, isLocked map[string]bool) error {
-	t.sequence++
-	f := &flush{transaction: t, statement: statement, sequence: t.sequence}
-	candidates, maxCount := listCandidates(keys, maxCount, isLocked)
-	requests, err := f.buildLockRequests(candidates, mode, maxCount)
+	candidates, ranks, maxCount := listCandidates(keys, maxCount, isLocked)
+	f := &flush{transaction: t, statement: statement, sequence: t.takeSequence(), isUnlogged: t.mayAcquire(maxCount)}
+	requests, err := f.buildLockRequests(candidates, ranks, mode, maxCount)
 	if err == nil {
 		err = f.sendRequests(ctx, requests)
 	}
 	// A repeated request may have locked more keys than it reports.
-	isValid := len(t.groups.listAfter(f.sequence)) == 0
+	isValid := !f.hasUnansweredAttempt
 	for index := 0; index < len(requests) && err == nil; index++ {
 		var isCurrent bool
 		isCurrent, err = f.checkSkippedKeys(ctx, requests[index])
@@ -88,6 +110,17 @@ func (t *Transaction) tryLocks(ctx context.Context, statement Statement, keys []
 		return t.release(ctx, f.sequence-1, f.sequence)
 	}
 	for _, request := range requests {
+		t.acquiredKeyCount += len(request.outcome.LockedRanks)
+		for _, rank := range request.outcome.LockedRanks {
+			checked := &t.checkedLocks
+			if f.isUnlogged && statement.readTimestamp == t.statement.readTimestamp && len(checked.writes) < maxCheckedLockCount {
+				_ = checked.add(mode.GetLockKind(), candidates[rank], nil) // The leader has accepted the key.
+				checked.writes[len(checked.writes)-1].groupID = request.groupID
+			}
+		}
+		if request.isBlocked() {
+			isLocked[string(request.outcome.Key)] = false
+		}
 		for _, rank := range slices.Concat(request.outcome.LockedRanks, request.outcome.SkippedRanks) {
 			_, isLocked[string(candidates[rank])] = slices.BinarySearch(request.outcome.LockedRanks, rank)
 		}
@@ -95,30 +128,28 @@ func (t *Transaction) tryLocks(ctx context.Context, statement Statement, keys []
 	return nil
 }
 
-// listCandidates returns the distinct keys that are not in isLocked, and how many of them may be locked at once.
-func listCandidates(keys [][]byte, maxCount int, isLocked map[string]bool) ([][]byte, int) {
-	var candidates [][]byte
-	isListed := map[string]bool{}
+// listCandidates returns the distinct keys that are not in isLocked, the rank of each, and how many of them may be locked at once.
+func listCandidates(keys [][]byte, maxCount int, isLocked map[string]bool) ([][]byte, map[string]uint32, int) {
+	candidates, ranks := make([][]byte, 0, len(keys)), make(map[string]uint32, len(keys))
 	for index, key := range keys {
-		if isListed[string(key)] || isLocked[string(key)] {
+		if _, isListed := ranks[string(key)]; isListed || isLocked[string(key)] {
 			// This row needs no further lock, and takes the place of a later one.
 			if index < maxCount {
 				maxCount = max(len(candidates), 1)
 			}
 		} else if _, isSkipped := isLocked[string(key)]; !isSkipped {
+			ranks[string(key)] = uint32(len(candidates))
 			candidates = append(candidates, key)
-			isListed[string(key)] = true
 		}
 	}
-	return candidates, min(maxCount, len(candidates))
+	return candidates, ranks, min(maxCount, len(candidates))
 }
 
 // buildLockRequests ranks candidates by their order. Groups cannot count together, so each may lock only
 // keys among the first maxCount, unless all earlier candidates are its own. It reports on the others.
-func (f *flush) buildLockRequests(candidates [][]byte, mode storepb.LockMode, maxCount int) ([]*writeRequest, error) {
-	ranks := make(map[string]uint32, len(candidates))
-	for rank, key := range candidates {
-		ranks[string(key)] = uint32(rank)
+func (f *flush) buildLockRequests(candidates [][]byte, ranks map[string]uint32, mode storepb.LockMode, maxCount int) ([]*writeRequest, error) {
+	f.buffer.writes = make([]bufferedWrite, 0, len(candidates))
+	for _, key := range candidates {
 		if err := f.buffer.add(mode.GetLockKind(), key, nil); err != nil {
 			return nil, err
 		}
@@ -157,13 +188,12 @@ func (f *flush) checkSkippedKeys(ctx context.Context, request *writeRequest) (is
 	if len(request.outcome.Blockers) == 0 {
 		return true, f.convertOutcome(request)
 	}
-	resolutions, err := client.findResolutions(ctx, request.outcome.Blockers)
+	resolutions, err := client.findResolutionsTogether(ctx, request.outcome.Blockers)
 	isOutdated := slices.ContainsFunc(resolutions, func(r *storepb.Resolution) bool {
 		return !f.statement.restartsOnConflict() || r.CommitTimestamp <= f.statement.readTimestamp
 	})
 	if err != nil || !isOutdated {
 		return true, err
 	}
-	client.resolver.recordContention(request.groupID)
 	return false, client.applyResolutions(ctx, request.groupID, resolutions)
 }

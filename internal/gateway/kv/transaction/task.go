@@ -3,6 +3,8 @@ package transaction
 import (
 	"context"
 	"slices"
+
+	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
 // task is a flush or an undo that runs in the background. Tasks may concern the same key, so each waits
@@ -47,8 +49,11 @@ func (t *Transaction) cancelTasks() *task {
 // waitForTasks waits until at most remainingCount tasks are running.
 func (t *Transaction) waitForTasks(ctx context.Context, remainingCount int) error {
 	for t.err == nil && len(t.tasks) > remainingCount {
+		// A task may be waiting for a lock.
+		suspension := wait.Suspend(ctx)
 		select {
 		case <-t.tasks[0].done:
+			suspension.Resume()
 			_ = t.Fail(t.tasks[0].err)
 			t.tasks = slices.Delete(t.tasks, 0, 1)
 		case <-ctx.Done():

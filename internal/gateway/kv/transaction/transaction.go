@@ -1,10 +1,8 @@
 package transaction
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 
 	"github.com/jackc/pgerrcode"
@@ -37,23 +35,42 @@ type Transaction struct {
 	identity *storepb.Transaction
 	// pin holds the snapshot of identity. Without it the transaction would count as abandoned.
 	pin *metaclient.Snapshot
+	// catalogVersion is that of the same snapshot.
+	catalogVersion uint64
 
-	buffers       bufferSet
-	tables        []*metapb.TableVersion
-	usedSequences []*metapb.TableVersion
+	// usesLockTables is false for a transaction that began at cluster version 3.
+	usesLockTables, defersWrites bool
+	// buffers has the unsent writes of the current statement. deferred has the writes and locks of finished statements that are
+	// not prepared yet, in order. It is only appended to, so a copy is a savepoint.
+	buffers  bufferSet
+	deferred writeBuffer
+	escrow   escrowUpdates
+	// acquiredKeyCount counts toward maxAcquiredKeyCount.
+	acquiredKeyCount  int
+	areLockTablesFull atomic.Bool
+
+	preconditions []*metapb.Precondition
 	catalogChange *metapb.CatalogChange
-	footprint     footprint
-	groups        groupSet
-	waiter        lockWaiter
+	// footprint has the writes that were sent to the stores.
+	footprint read.Footprint
+	access    *read.AccessSet
+	groups    groupSet
+	waiter    lockWaiter
 	// advisoryLocks may be set while a flush runs.
 	advisoryLocks atomic.Pointer[AdvisoryLocks]
 
 	statement Statement
+	lockedRow lockedRow
+	// checkedLocks has some keys that the attempt has locked with LockAvailable, and that have no version above its snapshot.
+	checkedLocks writeBuffer
 	// restartCount is the number of earlier attempts of the statement.
 	restartCount int
 	// hasConflict reports that the statement has to restart. It first runs to its end and locks all its
 	// keys, so that one restart is enough.
 	hasConflict atomic.Bool
+	// hasSkippedRows replaces hasConflict while reuse is enabled, so that the statement goes on writing.
+	hasSkippedRows atomic.Bool
+	reuse          rowReuse
 	// sequence numbers the last flush, and visibleSequence the last one of a finished statement.
 	sequence, visibleSequence uint32
 	// tasks are running in the background, oldest first.
@@ -61,30 +78,58 @@ type Transaction struct {
 	err   error
 }
 
-// Begin starts a transaction, and a statement with the zero options, at the reader's snapshot, which must
-// not be tentative. The reader's later batches see the finished statements, also at later snapshots.
+// Begin starts a transaction, and a statement with the zero options, at the reader's snapshot.
+// The reader's later batches see the finished statements, also at later snapshots.
 func (c *Client) Begin(r *read.Reader) *Transaction {
 	if previous := r.GetTransaction(); previous != nil {
 		previous.Rollback()
 	}
 	identity := &storepb.Transaction{Id: c.Mirror.NewTransactionID(), GatewayId: c.Mirror.GatewayID(), Snapshot: r.Snapshot().Timestamp}
 	t := &Transaction{client: c, reader: r, identity: identity, pin: r.RetainSnapshot(), groups: groupSet{groups: map[uint32]groupWrites{}}}
+	t.usesLockTables = c.Node.GetClusterVersion() >= version.Sale
+	t.defersWrites, t.catalogVersion = t.usesLockTables, r.Snapshot().Catalog.Version
+	t.buffers[flushWrites] = newWriteBuffer()
 	r.SetTransaction(t)
 	t.BeginStatement(Statement{})
 	return t
 }
 
+// TrackAccess must precede the first write of a SERIALIZABLE transaction.
+func (t *Transaction) TrackAccess(access *read.AccessSet) { t.access = access }
+
 // GetID returns the transaction ID.
 func (t *Transaction) GetID() uint64 { return t.identity.Id }
 
 // Put buffers a copy of a write. Writes to one key apply in the order of the calls.
-func (t *Transaction) Put(key, value []byte) { t.addWrite(storepb.Put, key, value) }
+func (t *Transaction) Put(key, value []byte) {
+	if t.mustRetryReservation() {
+		_ = t.Fail(ErrRestartStatement)
+	} else if !t.useReservation(key) {
+		t.addWrite(storepb.Put, key, value)
+	}
+}
 
-// PutNew is a cheaper Put for a key that is expected to be absent.
-func (t *Transaction) PutNew(key, value []byte) { t.addWrite(storepb.PutNew, key, value) }
+// WriteUnlocked buffers a write of a key that only the holder of another key of the statement may write, such as
+// an entry of a non-unique index. It takes no lock before the commit.
+func (t *Transaction) WriteUnlocked(kind storepb.WriteKind, key, value []byte) {
+	buffer := &t.buffers[flushWrites]
+	if t.err == nil && !t.hasConflict.Load() && t.Fail(buffer.add(kind, key, value)) == nil {
+		buffer.writes[len(buffer.writes)-1].needsNoLock = true
+	}
+}
+
+// WriteOldRow buffers a write for which storepb.Write.IsOldRow holds, unless the transaction began at cluster version 3.
+func (t *Transaction) WriteOldRow(key, value []byte) {
+	if t.usesLockTables {
+		t.WriteUnlocked(storepb.Delete, key, value)
+	}
+}
 
 // Insert is Put, but a later flush fails with *KeyExistsError if key exists.
-func (t *Transaction) Insert(key, value []byte) { t.addWrite(storepb.Insert, key, value) }
+func (t *Transaction) Insert(key, value []byte) {
+	t.access.AddLockedRead(key)
+	t.addWrite(storepb.Insert, key, value)
+}
 
 // Delete buffers the deletion of a key that existed when the statement began.
 func (t *Transaction) Delete(key []byte) { t.addWrite(storepb.Delete, key, nil) }
@@ -100,60 +145,36 @@ func (t *Transaction) LockWithoutWaiting(key []byte, mode storepb.LockMode) {
 }
 
 // CheckNotDeleted makes a later flush wait for a transaction that is deleting key, and count a deletion since the
-// snapshot as a conflict. It takes no lock until the statement has restarted maxUnlockedRestartCount times, and
-// checks nothing below version.Integrity.
+// snapshot as a conflict. It takes no lock until the statement has restarted maxUnlockedRestartCount times.
 func (t *Transaction) CheckNotDeleted(key []byte) {
 	if t.restartCount >= maxUnlockedRestartCount {
 		t.Lock(key, storepb.LockMode_LOCK_MODE_KEY_SHARE)
-	} else if t.client.Node.GetClusterVersion() >= version.Integrity {
+	} else {
 		_ = t.Fail(t.buffers[flushDeletionChecks].add(storepb.LockKeyShare, key, nil))
 	}
 }
 
 func (t *Transaction) addWrite(kind storepb.WriteKind, key, value []byte) {
 	if t.hasConflict.Load() {
-		if kind == storepb.Insert || kind == storepb.PutNew {
+		if kind == storepb.Insert {
 			return
 		}
 		kind, value = kind.GetLockMode().GetLockKind(), nil
 	}
-	if t.err == nil && t.Fail(t.buffers[flushWrites].add(kind, key, value)) == nil && !kind.IsLock() {
-		t.footprint.add(key)
+	if t.err == nil {
+		_ = t.Fail(t.buffers[flushWrites].add(kind, key, value))
 	}
-}
-
-// UseTable makes the commit fail with 40001 unless writers of this version of the table may commit.
-func (t *Transaction) UseTable(id uint32, version uint64) {
-	if !slices.ContainsFunc(t.tables, func(used *metapb.TableVersion) bool { return used.TableId == id && used.Version == version }) {
-		t.tables = append(t.tables, &metapb.TableVersion{TableId: id, Version: version})
-	}
-}
-
-// SetUsedSequences sets metapb.Commit.UsedSequences.
-func (t *Transaction) SetUsedSequences(entries []*metapb.TableVersion) { t.usedSequences = entries }
-
-// ForgetStatementTables undoes the UseTable calls of the current statement, which has neither written nor locked a key.
-func (t *Transaction) ForgetStatementTables() { t.tables = t.tables[:t.statement.start.tableCount] }
-
-// CheckTableVersions fails with 40001 if the catalog of the reader's snapshot rules out the commit. Its indexes may
-// lack the transaction's writes.
-func (t *Transaction) CheckTableVersions() error {
-	for _, used := range t.tables {
-		table := t.reader.Snapshot().Catalog.GetTable(used.TableId)
-		isOutdated := table == nil || used.Version < cmp.Or(table.OldestWritableVersion, table.Version)
-		if isOutdated && len(t.groups.listPositions()) > 0 {
-			return errTableChanged
-		}
-	}
-	return nil
 }
 
 // SetCatalogChange makes change part of the commit. A taken name fails it with SQLSTATE 42P07.
-func (t *Transaction) SetCatalogChange(change *metapb.CatalogChange) { t.catalogChange = change }
+func (t *Transaction) SetCatalogChange(change *metapb.CatalogChange) {
+	t.catalogChange = change
+	t.access.AddCatalogChange(change)
+}
 
 // GetSizeBytes returns the memory that the buffered and unacknowledged writes take.
 func (t *Transaction) GetSizeBytes() int {
-	sizeBytes := t.buffers.getSizeBytes()
+	sizeBytes := t.buffers.getSizeBytes() + t.deferred.getSizeBytes() + t.escrow.sizeBytes + t.reuse.getSizeBytes()
 	for _, running := range t.tasks {
 		sizeBytes += running.sizeBytes
 	}
@@ -176,7 +197,7 @@ func (t *Transaction) GetError() error { return t.err }
 
 // FlushIfFull starts preparing the buffer if it is large. It blocks only to bound memory.
 func (t *Transaction) FlushIfFull(ctx context.Context) error {
-	if t.err == nil && t.buffers.getSizeBytes() >= flushThresholdBytes && t.waitForTasks(ctx, maxFlushCount-1) == nil {
+	if t.buffers.getSizeBytes() >= flushThresholdBytes && t.beginFlushes(ctx) == nil && t.waitForTasks(ctx, maxFlushCount-1) == nil {
 		t.startFlush()
 	}
 	return t.err

@@ -38,9 +38,11 @@ func TestTransactions(t *testing.T) {
 	f.client = kvtest.OpenClient(t, f.cluster, nil, kv.Config{})
 	t.Run("Visibility", f.testVisibility)
 	t.Run("Conflicts", f.testConflicts)
+	t.Run("DuplicatesOfLockedKeys", f.testDuplicatesOfLockedKeys)
 	t.Run("Deadlock", f.testDeadlock)
 	t.Run("LargeTransaction", f.testLargeTransaction)
 	t.Run("PreparesOfLargeFlushAreShort", f.testPreparesOfLargeFlushAreShort)
+	t.Run("RestartSendsOnlyChangedRows", f.testRestartSendsOnlyChangedRows)
 	t.Run("LatePrepare", f.testLatePrepare)
 	t.Run("LockWaitBetweenMoves", f.testLockWaitBetweenMoves)
 	t.Run("LostCommitReply", f.testLostCommitReply)
@@ -91,6 +93,20 @@ func (f writeFixture) testConflicts(t *testing.T) {
 		w.Put(append(index.MakeKey(2), make([]byte, storepb.MaxKeyBytes)...), nil)
 	}))
 	kvtest.RequireValues(t, kvtest.BeginReader(t, f.client), []string{"a"}, key)
+}
+
+func (f writeFixture) testDuplicatesOfLockedKeys(t *testing.T) {
+	first, second := f.createRows(t)
+	holder := f.client.BeginTransaction(kvtest.BeginReader(t, f.client))
+	holder.Lock(first, storepb.LockMode_LOCK_MODE_KEY_SHARE)
+	holder.Lock(second, storepb.LockMode_LOCK_MODE_KEY_SHARE)
+	require.NoError(t, holder.EndStatement(t.Context()))
+	ctx, cancel := context.WithTimeout(t.Context(), kvtest.WaitTimeout)
+	defer cancel()
+	require.Equal(t, &kv.KeyExistsError{Key: first, Value: []byte("new")}, kvtest.CommitWrites(ctx, f.client, func(w *kv.Transaction) {
+		w.Insert(first, []byte("new"))
+		w.Insert(second, []byte("new"))
+	}))
 }
 
 func (f writeFixture) testDeadlock(t *testing.T) {
@@ -160,6 +176,7 @@ func (f writeFixture) testLatePrepare(t *testing.T) {
 	client := kvtest.OpenClient(t, f.cluster, proxy, kv.Config{})
 	kept, undone := index.MakeKey(1), index.MakeKey(2)
 	writes := client.BeginTransaction(kvtest.BeginReader(t, client))
+	require.NoError(t, writes.StopDeferring(t.Context()))
 	writes.Insert(kept, []byte("kept"))
 	require.NoError(t, writes.EndStatement(t.Context()))
 	savepoint := writes.GetSavepoint()
@@ -230,7 +247,7 @@ func (f writeFixture) testLostCommitReply(t *testing.T) {
 	// The commit did reach meta, so the cleanup must not remove its intent.
 	for range 5 {
 		kvtest.RequireValues(t, kvtest.BeginReader(t, f.client), []string{"unknown"}, key)
-		time.Sleep(transaction.ResolveDelay)
+		time.Sleep(250 * time.Millisecond)
 	}
 }
 
@@ -325,6 +342,7 @@ func TestRollBackToDoesNotReviveAnAbortedTransaction(t *testing.T) {
 		index := kvtest.CreateIndex(t, client)
 		reader := kvtest.BeginReader(t, client)
 		aborted := client.BeginTransaction(reader)
+		require.NoError(t, aborted.StopDeferring(t.Context()))
 		aborted.Insert(index.MakeKey(1), []byte("a"))
 		require.NoError(t, aborted.EndStatement(t.Context()))
 		transaction.AbortAndRemoveIntents(t, aborted)
@@ -350,6 +368,7 @@ func TestAbortedTransactionDoesNotReportItsDeletedKeyAsDuplicate(t *testing.T) {
 	key := kvtest.CreateIndex(t, client).MakeKey(1)
 	require.NoError(t, kvtest.CommitWrites(t.Context(), client, func(writes *kv.Transaction) { writes.Insert(key, []byte("a")) }))
 	aborted := client.BeginTransaction(kvtest.BeginReader(t, client))
+	require.NoError(t, aborted.StopDeferring(t.Context()))
 	aborted.Delete(key)
 	require.NoError(t, aborted.EndStatement(t.Context()))
 	transaction.AbortAndRemoveIntents(t, aborted)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
 // waitTimer measures one lock wait at a time.
@@ -29,9 +31,15 @@ func (t *Transaction) WithLockTimeout(ctx context.Context) (context.Context, con
 	return withLockTimeout(ctx, t.statement.LockTimeout)
 }
 
+// withLockTimeout also suspends the statement, until the context is canceled.
 func withLockTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	suspension := wait.Suspend(ctx)
 	if timeout == 0 {
-		return ctx, func() {}
+		return ctx, suspension.Resume
 	}
-	return context.WithTimeoutCause(ctx, timeout, errLockTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errLockTimeout)
+	return ctx, func() {
+		cancel()
+		suspension.Resume()
+	}
 }

@@ -15,6 +15,8 @@ const (
 	bufferedWriteBytes = 40
 	// maxWriteBytes leaves capacity for one write in a request that is almost full.
 	maxWriteBytes = storepb.MaxWritesBytes - targetRequestBytes - 64
+	// A buffer starts with capacity for a small statement.
+	initialWriteCount, initialDataBytes = 8, 256
 )
 
 // bufferedWrite locates one write in writeBuffer.data: its key, followed by its value.
@@ -24,7 +26,16 @@ type bufferedWrite struct {
 	offset                 int
 	keyLength, valueLength uint32
 	kind                   storepb.WriteKind
+	// needsNoLock marks a key that the lock of another protects.
+	needsNoLock bool
+	// startsRow is set by EndRow.
+	startsRow bool
+	// groupID is the group whose leader was asked for the lock, or 0.
+	groupID uint32
 }
+
+// isOldRow is storepb.Write.IsOldRow.
+func (w *bufferedWrite) isOldRow() bool { return w.kind == storepb.Delete && w.valueLength > 0 }
 
 // writeBuffer holds writes without a pointer per write.
 type writeBuffer struct {
@@ -41,14 +52,45 @@ func (b *writeBuffer) add(kind storepb.WriteKind, key, value []byte) error {
 		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded,
 			"row size %d exceeds the maximum of %d bytes", len(key)+len(value), maxWriteBytes)
 	}
-	var prefix [16]byte
-	copy(prefix[:], key)
 	b.writes = append(b.writes, bufferedWrite{
-		keyPrefix: [2]uint64{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:])},
-		offset:    len(b.data), keyLength: uint32(len(key)), valueLength: uint32(len(value)), kind: kind,
+		keyPrefix: getKeyPrefix(key), offset: len(b.data), keyLength: uint32(len(key)), valueLength: uint32(len(value)), kind: kind,
 	})
 	b.data = append(append(b.data, key...), value...)
 	return nil
+}
+
+func newWriteBuffer() writeBuffer {
+	return writeBuffer{data: make([]byte, 0, initialDataBytes), writes: make([]bufferedWrite, 0, initialWriteCount)}
+}
+
+// getEmptied returns an empty buffer that reuses the memory of b, if that is small.
+func (b *writeBuffer) getEmptied() writeBuffer {
+	if cap(b.data) > 4*initialDataBytes {
+		return writeBuffer{}
+	}
+	return writeBuffer{data: b.data[:0], writes: b.writes[:0]}
+}
+
+func getKeyPrefix(key []byte) [2]uint64 {
+	var prefix [16]byte
+	copy(prefix[:], key)
+	return [2]uint64{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:])}
+}
+
+// addAll appends the writes of other.
+func (b *writeBuffer) addAll(other *writeBuffer) {
+	if b.writes == nil && len(other.writes) > 0 {
+		*b = newWriteBuffer()
+	}
+	for _, write := range other.writes {
+		write.offset += len(b.data)
+		b.writes = append(b.writes, write)
+	}
+	b.data = append(b.data, other.data...)
+}
+
+func (b *writeBuffer) newKeyExistsError(w *bufferedWrite) *KeyExistsError {
+	return &KeyExistsError{Key: bytes.Clone(b.getKey(w)), Value: bytes.Clone(b.getValue(w))}
 }
 
 func (b *writeBuffer) getSizeBytes() int { return len(b.data) + len(b.writes)*bufferedWriteBytes }
@@ -61,7 +103,7 @@ func (b *writeBuffer) getValue(w *bufferedWrite) []byte {
 
 // sortAndCollapse puts the writes in key order and leaves one per key, with the effect that the
 // key's writes would have had in the order of their calls.
-func (b *writeBuffer) sortAndCollapse() error {
+func (b *writeBuffer) sortAndCollapse(combine func(first, second storepb.WriteKind) (storepb.WriteKind, bool)) error {
 	b.sortWrites(b.writes, nil)
 	collapsed := b.writes[:0]
 	for _, next := range b.writes {
@@ -70,9 +112,9 @@ func (b *writeBuffer) sortAndCollapse() error {
 			collapsed = append(collapsed, next)
 			continue
 		}
-		kind, isValid := combineKinds(collapsed[last].kind, next.kind)
+		kind, isValid := combine(collapsed[last].kind, next.kind)
 		if !isValid {
-			return &KeyExistsError{Key: bytes.Clone(b.getKey(&next)), Value: bytes.Clone(b.getValue(&next))}
+			return b.newKeyExistsError(&next)
 		}
 		if next.kind.IsLock() {
 			next = collapsed[last]
@@ -87,7 +129,7 @@ func (b *writeBuffer) sortAndCollapse() error {
 // combineKinds returns the kind that stands for two successive writes of one key, or false if one of
 // them inserts a key that exists.
 func combineKinds(first, second storepb.WriteKind) (storepb.WriteKind, bool) {
-	mode := max(first.GetLockMode(), second.GetLockMode())
+	mode := first.GetLockMode().Combine(second.GetLockMode())
 	if second.IsLock() {
 		first, second = second, first
 	}
@@ -99,6 +141,18 @@ func combineKinds(first, second storepb.WriteKind) (storepb.WriteKind, bool) {
 		return storepb.Insert, second != storepb.Insert && second != storepb.Delete
 	case second == storepb.Delete, second == storepb.Insert && first.IsLock(), mode < storepb.LockMode_LOCK_MODE_UPDATE:
 		return second, true
+	case first == storepb.Delete && second == storepb.Insert:
+		return storepb.Reinsert, true
+	case first == storepb.Reinsert || second == storepb.Reinsert:
+		return storepb.Reinsert, second != storepb.Insert
 	}
-	return storepb.Replace, second != storepb.Insert || first == storepb.Delete
+	return storepb.Replace, second != storepb.Insert
+}
+
+// combineStatementKinds is combineKinds for the writes of two statements, of which the second sees the first.
+func combineStatementKinds(first, second storepb.WriteKind) (storepb.WriteKind, bool) {
+	if first == storepb.Insert && second == storepb.Delete {
+		return storepb.LockUpdate, true
+	}
+	return combineKinds(first, second)
 }

@@ -17,7 +17,7 @@ import (
 func applyWrite(rows map[string]string, kind storepb.WriteKind, key, value []byte) bool {
 	_, exists := rows[string(key)]
 	switch kind {
-	case storepb.Put, storepb.Insert, storepb.PutNew, storepb.Replace:
+	case storepb.Put, storepb.Insert, storepb.PutNew, storepb.Replace, storepb.Reinsert:
 		rows[string(key)] = string(value)
 	case storepb.Delete:
 		delete(rows, string(key))
@@ -43,7 +43,7 @@ func TestCollapsedWritesEqualSequentialWrites(t *testing.T) {
 			modes[key] = max(modes[key], kind.GetLockMode())
 			isValid = applyWrite(expected, kind, []byte(key), []byte{byte(i)}) && isValid
 		}
-		isAccepted := buffer.sortAndCollapse() == nil
+		isAccepted := buffer.sortAndCollapse(combineKinds) == nil
 		for i := 0; isAccepted && i < len(buffer.writes); i++ {
 			write := &buffer.writes[i]
 			require.True(t, i == 0 || bytes.Compare(buffer.getKey(&buffer.writes[i-1]), buffer.getKey(write)) < 0)
@@ -73,5 +73,27 @@ func TestRadixSortEqualsComparisonSort(t *testing.T) {
 		slices.SortStableFunc(expected, func(x, y bufferedWrite) int { return bytes.Compare(buffer.getKey(&x), buffer.getKey(&y)) })
 		buffer.sortWrites(buffer.writes, nil)
 		require.True(t, slices.Equal(expected, buffer.writes))
+	}
+}
+
+// The change log needs to know whether a key existed before its transaction.
+func TestDeferredWritesAreInsertsOnlyOfNewKeys(t *testing.T) {
+	for _, test := range []struct {
+		kinds    []storepb.WriteKind
+		expected storepb.WriteKind
+	}{
+		{[]storepb.WriteKind{storepb.Insert, storepb.Put}, storepb.Insert},
+		{[]storepb.WriteKind{storepb.Insert, storepb.LockUpdate, storepb.Replace}, storepb.Insert},
+		{[]storepb.WriteKind{storepb.Insert, storepb.Delete, storepb.Insert}, storepb.Insert},
+		{[]storepb.WriteKind{storepb.Insert, storepb.Put, storepb.Delete}, storepb.LockUpdate},
+		{[]storepb.WriteKind{storepb.Delete, storepb.Insert}, storepb.Reinsert},
+		{[]storepb.WriteKind{storepb.Delete, storepb.Insert, storepb.Delete}, storepb.Delete},
+	} {
+		var buffer writeBuffer
+		for _, kind := range test.kinds {
+			require.NoError(t, buffer.add(kind, []byte("key"), nil))
+		}
+		require.NoError(t, buffer.sortAndCollapse(combineStatementKinds))
+		require.Equal(t, test.expected, buffer.writes[0].kind, test.kinds)
 	}
 }

@@ -43,6 +43,8 @@ type Backend struct {
 	CancelKey     [CancelKeyBytes]byte
 	ClientAddress string
 	connection    Connection
+	// sessionContext is the parent of each ctx.
+	sessionContext context.Context
 	// role is the session user, as it was at the login.
 	role     *catalog.Object
 	openTime time.Time
@@ -102,7 +104,7 @@ func (b *Backend) EndStatement() {
 		b.text = truncateText(b.text)
 	}
 	if b.ctx.Err() != nil {
-		b.ctx, b.cancel = context.WithCancelCause(context.Background())
+		b.ctx, b.cancel = context.WithCancelCause(b.sessionContext)
 		b.connection.SetInterrupted(false)
 	}
 }
@@ -152,7 +154,6 @@ func (b *Backend) describe() *metapb.Session {
 	description := &metapb.Session{
 		ProcessId: b.ProcessID, ApplicationName: strings.ToValidUTF8(b.settings.GetApplicationName(), ""), ClientAddress: b.ClientAddress,
 		State: stateIdle, RoleId: b.role.ID, RoleName: b.role.Name, Query: b.GetText(), OpenTime: b.openTime.UnixMicro(), TransactionId: b.transaction.GetID(),
-		SequenceIds: b.transaction.ListUsedSequenceIDs(), WrittenTableIds: b.transaction.ListWrittenTableIDs(),
 	}
 	if !b.startTime.IsZero() {
 		description.QueryTime = b.startTime.UnixMicro()

@@ -46,13 +46,17 @@ type Registry struct {
 func NewRegistry(client *kv.Client) *Registry {
 	r := &Registry{client: client, lockListings: semaphore.NewWeighted(1), sessions: map[int32]*Backend{}}
 	client.ServeSessions(r.serveSessions)
+	client.Go(r.forgetDroppedIndexes)
 	return r
 }
 
 // Add registers a session under a process ID that is unique in the cluster. The caller must remove it.
-func (r *Registry) Add(connection Connection, role *catalog.Object, clientAddress string, values *settings.Values, state *transaction.Transaction) *Backend {
+func (r *Registry) Add(
+	ctx context.Context, connection Connection, role *catalog.Object, clientAddress string, values *settings.Values, state *transaction.Transaction,
+) *Backend {
 	b := &Backend{ClientAddress: clientAddress, connection: connection, role: role, openTime: time.Now(), settings: values, transaction: state}
-	b.ctx, b.cancel = context.WithCancelCause(context.Background())
+	b.sessionContext = ctx
+	b.ctx, b.cancel = context.WithCancelCause(ctx)
 	rand.Read(b.CancelKey[:])
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -71,21 +75,6 @@ func (r *Registry) List(ctx context.Context) (sessions []*metapb.Session, warnin
 		warning = cmp.Or(warning, "pg_stat_activity lacks the waits for locks: "+err.Error())
 	}
 	return sessions, warning
-}
-
-// ListSequenceUsers returns the sessions of every gateway whose transaction has taken a value of the sequence.
-func (r *Registry) ListSequenceUsers(ctx context.Context, sequenceID uint32) (users []*metapb.Session, isComplete bool) {
-	others, err := r.client.CallOtherGateways(ctx, &metapb.SessionsRequest{SequenceId: sequenceID})
-	users = selectSequenceUsers(append(r.describeLocalSessions(), others.GetSessions()...), sequenceID)
-	if len(users) > 0 {
-		// Without wait events, every user counts as running.
-		_ = r.setWaitEvents(ctx, users)
-	}
-	return users, err == nil && others.SilentGatewayCount+others.OmittedSessionCount == 0
-}
-
-func selectSequenceUsers(sessions []*metapb.Session, sequenceID uint32) []*metapb.Session {
-	return slices.DeleteFunc(sessions, func(session *metapb.Session) bool { return !slices.Contains(session.SequenceIds, sequenceID) })
 }
 
 func (r *Registry) fetchSessions(ctx context.Context) (sessions []*metapb.Session, warning string) {
@@ -126,13 +115,18 @@ func (r *Registry) serveSessions(request *metapb.SessionsRequest) *metapb.Sessio
 	if request.ListsStatements {
 		return r.statements.serve(request)
 	}
+	if request.ListsUsage {
+		return &metapb.SessionsReply{Usage: listLocalUsage(request.ResetsUsage)}
+	}
+	if request.ListsContention {
+		reply := &metapb.SessionsReply{}
+		r.client.AddContentionTo(reply, request.ResetsContention)
+		return reply
+	}
 	if request.Signal != nil {
 		return r.signalLocalSession(request.Signal)
 	}
 	sessions := r.describeLocalSessions()
-	if request.SequenceId != 0 {
-		sessions = selectSequenceUsers(sessions, request.SequenceId)
-	}
 	omittedCount := max(len(sessions)-maxRelayedSessionCount, 0)
 	excessCount := omittedCount
 	sessions = slices.DeleteFunc(sessions, func(session *metapb.Session) bool {

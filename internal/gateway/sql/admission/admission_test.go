@@ -1,94 +1,189 @@
 package admission
 
 import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
-// simulatedGateway admits queries in virtual time. Each takes its turn at one server, and then waits.
-type simulatedGateway struct {
-	Controller
-	now, serverFreeTime time.Duration
-	// completions maps a time to the queries that finish then.
-	completions map[time.Duration][]simulatedQuery
-}
+const usualRate = capacity * 8 / 10
 
-type simulatedQuery struct {
-	window    int64
-	startTime time.Duration
-}
+func repeatRate(rate, secondCount int) []int { return slices.Repeat([]int{rate}, secondCount) }
 
-type simulatedLoad struct {
-	duration, serviceTime, waitTime time.Duration
-	// isHalfStuck makes every second query wait forever.
-	isHalfStuck bool
-}
+// surgeRates has an overload from second 1 to second 9.
+var surgeRates = slices.Concat(repeatRate(usualRate, 1), repeatRate(4*capacity, 8), repeatRate(usualRate, 5))
 
-const arrivalInterval = 50 * time.Microsecond
-
-// run offers 20,000 queries a second, and returns the fraction refused and the highest latency.
-func (g *simulatedGateway) run(load simulatedLoad) (refusedFraction float64, maxLatency time.Duration) {
-	for end := g.now + load.duration; g.now < end; g.now += arrivalInterval {
-		for _, query := range g.completions[g.now] {
-			g.leave(query.window, g.now, g.now-query.startTime)
-			maxLatency = max(maxLatency, g.now-query.startTime)
-		}
-		delete(g.completions, g.now)
-		if window, err := g.enter(g.now); err != nil {
-			refusedFraction += float64(arrivalInterval) / float64(load.duration)
-		} else if !load.isHalfStuck || g.now/arrivalInterval%2 == 0 {
-			g.serverFreeTime = max(g.serverFreeTime, g.now) + load.serviceTime
-			endTime := g.serverFreeTime + load.waitTime
-			g.completions[endTime] = append(g.completions[endTime], simulatedQuery{window, g.now})
+func TestSurgeKeepsGoodputAndEndsWithoutRefusals(t *testing.T) {
+	for _, retriesRefusals := range []bool{false, true} {
+		for _, connectionCount := range []int{1000, 5000} {
+			t.Run(fmt.Sprintf("retries=%t,connections=%d", retriesRefusals, connectionCount), func(t *testing.T) {
+				runModel(t, func(t *testing.T, m *model) {
+					result := m.run(load{connectionCount: connectionCount, rates: surgeRates, retriesRefusals: retriesRefusals, execute: m.stores.serve})
+					overloaded := result.sumSeconds(3, 9)
+					require.Greater(t, overloaded.timelyCount, 6*capacity*90/100)
+					require.Positive(t, overloaded.refusedCount)
+					require.Less(t, overloaded.refusedCount, 6*(connectionCount+1000))
+					require.Zero(t, result.countRefusalsFrom(11))
+					require.Greater(t, result.sumSeconds(12, 14).answeredCount, 2*usualRate*95/100)
+				})
+			})
 		}
 	}
-	return refusedFraction, maxLatency
 }
 
-func newSimulatedGateway(limit int) *simulatedGateway {
-	return &simulatedGateway{Controller: Controller{limit: limit}, completions: map[time.Duration][]simulatedQuery{}}
+func TestMildOverloadKeepsGoodput(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		result := m.run(load{connectionCount: 5000, rates: repeatRate(capacity*13/10, 10), execute: m.stores.serve})
+		require.Greater(t, result.sumSeconds(3, 10).timelyCount, 7*capacity*85/100)
+	})
 }
 
-func TestAdmission(t *testing.T) {
-	const limit = 400
-	doubleLoad := simulatedLoad{duration: 3 * time.Second, serviceTime: 2 * arrivalInterval, waitTime: time.Millisecond}
-	requireNoRefusal := func(g *simulatedGateway, load simulatedLoad, message string) {
-		refusedFraction, _ := g.run(load)
-		require.Zero(t, refusedFraction, message)
+func TestClosedLoopKeepsGoodput(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		result := m.run(load{connectionCount: 5000, rates: repeatRate(0, 10), isClosedLoop: true, execute: m.memory.serve})
+		require.Greater(t, result.sumSeconds(4, 10).timelyCount, 6*capacity*90/100)
+	})
+}
+
+func TestSmallClosedLoopIsRefusedOnlyBesideOtherLoad(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		m.start(load{connectionCount: 2000, rates: repeatRate(0, 4), isClosedLoop: true, execute: m.stores.serve})
+		result := m.run(load{connectionCount: maxActiveCount, rates: repeatRate(0, 10), isClosedLoop: true, execute: m.stores.serve})
+		require.Positive(t, result.countRefusalsFrom(0))
+		require.Zero(t, result.countRefusalsFrom(6))
+	})
+}
+
+func TestLatencyWithoutQueueingRefusesNothing(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		m.start(load{connectionCount: 2000, rates: repeatRate(0, 4), isClosedLoop: true, execute: m.stores.serve})
+		result := m.run(load{connectionCount: 5000, rates: repeatRate(3000, 10), execute: func(context.Context) { time.Sleep(300 * time.Millisecond) }})
+		require.Zero(t, result.countRefusalsFrom(6))
+	})
+}
+
+func TestDelayThatDoesNotFollowTheLoadRefusesNothing(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		m.stores.rate, m.stores.fixedDelay = 100*capacity, 80*time.Millisecond
+		require.Zero(t, m.run(load{connectionCount: 5000, rates: repeatRate(8000, 8), execute: m.stores.serve}).countRefusalsFrom(0))
+	})
+}
+
+func TestBurstAndStallAreQueued(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		result := m.start(load{connectionCount: 5000, rates: repeatRate(capacity/2, 8), execute: m.stores.serve})
+		time.Sleep(time.Second)
+		m.stores.change(func() { m.stores.freeTime = time.Now().Add(2 * time.Second) })
+		m.clients.Wait()
+		require.Zero(t, result.countRefusalsFrom(0))
+	})
+}
+
+func TestGoodputFollowsFallingCapacity(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		m.stores.rate = 3 * capacity
+		result := m.start(load{connectionCount: 5000, rates: repeatRate(6*capacity, 8), execute: m.stores.serve})
+		time.Sleep(3 * time.Second)
+		m.stores.change(func() { m.stores.rate = capacity })
+		m.clients.Wait()
+		require.Greater(t, result.sumSeconds(5, 8).timelyCount, 3*capacity*90/100)
+	})
+}
+
+func TestLockWaitersAreNoLoad(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		m.stores.fixedDelay = 30 * time.Millisecond
+		row := &resource{rate: 500}
+		writers := m.start(load{class: Write, connectionCount: 2000, rates: repeatRate(0, 6), isClosedLoop: true, execute: func(ctx context.Context) {
+			defer wait.Suspend(ctx).Resume()
+			row.serve(ctx)
+		}})
+		pages := m.start(load{connectionCount: 500, rates: repeatRate(usualRate, 6), execute: m.stores.serve})
+		time.Sleep(3 * time.Second)
+		require.False(t, m.hasEpisode.Load())
+		m.clients.Wait()
+		require.Zero(t, pages.countRefusalsFrom(0)+writers.countRefusalsFrom(0))
+	})
+}
+
+func TestBriefLockRequestsDoNotAdmitTheBacklog(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		result := m.run(load{class: Write, connectionCount: 3000, rates: surgeRates, execute: func(ctx context.Context) {
+			suspension := wait.Suspend(ctx)
+			time.Sleep(networkLatency)
+			suspension.Resume()
+			m.stores.serve(ctx)
+		}})
+		require.Greater(t, result.sumSeconds(3, 9).timelyCount, 6*capacity*90/100)
+	})
+}
+
+func TestSaturatedCommitPathLimitsOnlyWrites(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		writers := m.start(load{class: Write, connectionCount: 3000, rates: surgeRates, execute: m.commits.serve})
+		pages := m.run(load{connectionCount: 500, rates: repeatRate(capacity/2, 10), execute: m.stores.serve}).sumSeconds(0, 10)
+		require.Equal(t, outcome{pages.answeredCount, pages.answeredCount, 0}, pages)
+		require.Positive(t, writers.countRefusalsFrom(0))
+		require.Greater(t, writers.sumSeconds(3, 9).answeredCount, 6*capacity*95/100)
+		require.Zero(t, writers.countRefusalsFrom(11))
+	})
+}
+
+func TestClassWithinItsShareIsNotRefused(t *testing.T) {
+	for class := range Bulk {
+		runModel(t, func(t *testing.T, m *model) {
+			m.start(load{class: Bulk - 1 - class, connectionCount: 3000, rates: surgeRates, execute: m.stores.serve})
+			result := m.run(load{class: class, connectionCount: 500, rates: repeatRate(capacity/20, 9), execute: m.stores.serve})
+			require.Zero(t, result.countRefusalsFrom(3))
+			require.Greater(t, result.sumSeconds(4, 9).timelyCount, result.sumSeconds(4, 9).answeredCount*95/100)
+		})
 	}
-	requireNoRefusal(newSimulatedGateway(0), doubleLoad, "there is no limit")
-	requireNoRefusal(newSimulatedGateway(limit), simulatedLoad{duration: 4 * windowDuration, serviceTime: 2 * arrivalInterval}, "a burst is queued")
-	requireNoRefusal(newSimulatedGateway(limit), simulatedLoad{duration: 5 * time.Second, waitTime: 5 * time.Millisecond, isHalfStuck: true},
-		"stuck queries do not count")
-
-	g := newSimulatedGateway(limit)
-	g.run(doubleLoad)
-	refusedFraction, maxLatency := g.run(doubleLoad)
-	require.InDelta(t, 0.5, refusedFraction, 0.02, "the server stays busy")
-	require.Less(t, maxLatency, 18*time.Millisecond)
-
-	// This load needs six times the floor, but does not queue.
-	waitingLoad := simulatedLoad{duration: 2 * time.Second, waitTime: 15 * time.Millisecond}
-	g.run(waitingLoad)
-	requireNoRefusal(g, waitingLoad, "the enforcement ends with the overload")
 }
 
-func TestFloorSinksForSlowQueries(t *testing.T) {
-	const limit = 512
-	// The server answers 2,000 queries a second, so the initial floor is a queue of 32 ms.
-	load := simulatedLoad{duration: 5 * time.Second, serviceTime: 10 * arrivalInterval, waitTime: time.Millisecond}
-	g := newSimulatedGateway(limit)
-	for range 3 {
-		g.run(load)
-	}
-	refusedFraction, maxLatency := g.run(load)
-	require.InDelta(t, 0.9, refusedFraction, 0.005, "the server stays busy")
-	require.Less(t, maxLatency, 13*time.Millisecond)
+func TestCancellationAndOpenTransactionsDoNotWait(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		m.start(load{connectionCount: 5000, rates: repeatRate(0, 2), isClosedLoop: true, execute: m.stores.serve})
+		time.Sleep(time.Second)
+		ticket, startTime := m.NewTicket(), time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+		defer cancel()
+		require.ErrorIs(t, ticket.Acquire(ctx, Page), context.DeadlineExceeded)
+		ticket.AcquireNow(Page)
+		ticket.Release()
+		require.Equal(t, 10*time.Millisecond, time.Since(startTime))
+	})
+}
 
-	load.waitTime = 25 * time.Millisecond
-	g.run(load)
-	refusedFraction, _ = g.run(load)
-	require.Less(t, refusedFraction, 0.93, "a latency that no limit can lower costs a bounded part of the throughput")
+func BenchmarkSlotWithoutOverload(b *testing.B) {
+	controller := NewController(Config{MaxActiveCount: maxActiveCount})
+	b.RunParallel(func(iterations *testing.PB) {
+		for ticket := controller.NewTicket(); iterations.Next(); ticket.Release() {
+			_ = ticket.Acquire(context.Background(), Page)
+		}
+	})
+}
+
+// On a wide fleet, most of a page's latency is pacing and the network, and a store needs several ms without any queue.
+func TestRefusalsEndAfterASlowdownOfAWideCluster(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		result := m.start(load{class: Page, connectionCount: 1000, rates: repeatRate(usualRate, 10), execute: func(ctx context.Context) {
+			time.Sleep(50 * time.Millisecond)
+			m.stores.serve(ctx)
+		}})
+		random := rand.New(rand.NewPCG(1, 2))
+		for _, rate := range slices.Concat(repeatRate(capacity, 10), repeatRate(capacity/3, 20), repeatRate(capacity, 70)) {
+			m.stores.change(func() { m.stores.rate, m.stores.fixedDelay = rate, time.Duration(2+random.IntN(7))*time.Millisecond })
+			time.Sleep(100 * time.Millisecond)
+		}
+		m.clients.Wait()
+		require.Positive(t, result.countRefusalsFrom(0))
+		require.Zero(t, result.countRefusalsFrom(7))
+	})
 }

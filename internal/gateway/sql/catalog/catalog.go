@@ -6,7 +6,7 @@
 //
 // Tables and objects refer to each other by ID, and Entry.VisitReferences lists every such reference.
 // DROP, concurrent schema changes and restores all rely on that list. Only a foreign key and the
-// membership of a schema go by name.
+// membership of a schema go by name. Views, defaults, constraints and index expressions are Definitions.
 package catalog
 
 import (
@@ -56,8 +56,10 @@ type contents struct {
 	// references has the foreign keys by the full names of both their tables.
 	references  map[string][]*Reference
 	searchPaths searchPathCache
-	// functionVariants is the union of those of the tables.
-	functionVariants FunctionVariants
+	// publications is in ID order.
+	publications []*Object
+	// present is the argument of AdoptPrivileges, or nil.
+	present *Catalog
 }
 
 // New returns a catalog of tables, whose layouts are built, and objects. Its search path is the schema "public".
@@ -94,11 +96,7 @@ func (c *Catalog) WithEntry(version uint64, id uint32, entry Entry) *Catalog {
 // complete follows the last add. tables has at least those with foreign keys.
 func (c *Catalog) complete(tables []*Table) *Catalog {
 	c.collectReferences(tables)
-	for _, entry := range c.byID {
-		if table, isTable := entry.(*Table); isTable {
-			c.functionVariants.add(table.functionVariants)
-		}
-	}
+	c.collectPublications()
 	c.SearchPath = c.filterSearchPath([]string{PublicSchemaName}, "")
 	return c
 }
@@ -159,7 +157,7 @@ func (c *Catalog) hasTypesOf(other *Catalog) bool {
 
 // haveSameTypes compares two versions of an entry.
 func haveSameTypes(left, right Entry) bool {
-	if left.GetKey() != right.GetKey() || left.GetKind() != KindTable && left.GetKind() != KindSequence {
+	if left.GetKey() != right.GetKey() || left.GetKind() != KindTable && left.GetKind() != KindMaterializedView && left.GetKind() != KindSequence {
 		return left.GetVersion() == right.GetVersion()
 	}
 	listVisible := func(entry Entry) []Column {

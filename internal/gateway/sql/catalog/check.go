@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"regexp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -20,40 +21,28 @@ func (t *Table) FindCheck(name string) *Check {
 	return nil
 }
 
-// ListCheckColumns returns the positions of the columns that a constraint of t reads.
-func (t *Table) ListCheckColumns(check Check) []int {
-	root, _ := parser.ParseExpression(check.Expression) // The text was formatted from a syntax tree.
-	return t.ListReferencedColumns(root)
-}
-
-// ListReferencedColumns returns the positions of the columns in an expression over t, in order of first use.
-func (t *Table) ListReferencedColumns(root *pg.Node) (positions []int) {
-	syntaxtree.Walk(root, func(node *pg.Node) bool {
-		if fields := node.GetColumnRef().GetFields(); len(fields) > 0 {
-			if position, isFound := t.FindColumn(fields[len(fields)-1].GetString_().GetSval()); isFound && !slices.Contains(positions, position) {
-				positions = append(positions, position)
-			}
-		}
-		return true
-	})
-	return positions
-}
-
-// mayHaveSideEffect reports whether c calls a function such as set_config. A dump must not evaluate such a constraint:
+// mayHaveSideEffect reports whether check calls a function such as set_config. A dump must not evaluate such a constraint:
 // its author would act in the session of the superuser who loads the rows.
-func (c Check) mayHaveSideEffect() bool {
-	root, err := parser.ParseExpression(c.Expression)
-	return err != nil || slices.ContainsFunc(listMessages[*pg.FuncCall](root), func(call *pg.FuncCall) bool {
-		return expr.MayHaveSideEffect(call.Funcname[len(call.Funcname)-1].GetString_().GetSval())
+func (t *Table) mayHaveSideEffect(check Check) bool {
+	root, err := parser.ParseExpression(t.FormatExpression(check.Expression))
+	isFound := err != nil
+	syntaxtree.Walk(root, func(node *pg.Node) bool {
+		if names := node.GetFuncCall().GetFuncname(); len(names) > 0 {
+			isFound = isFound || expr.MayHaveSideEffect(names[len(names)-1].GetString_().GetSval())
+		}
+		return !isFound
 	})
+	return isFound
 }
 
-// PrepareCheck returns the constraint with the given name, with the text that recreates it.
-func (t *Table) PrepareCheck(name string) Check {
-	t = t.QualifyEnums()
-	check := *t.FindCheck(name)
-	check.Expression = textUpdater.UpdateCheck(t, check.Expression)
-	return check
+// ambiguousSyntax matches COLLATE, a character class, and a regular expression that is no literal.
+var ambiguousSyntax = regexp.MustCompile(`COLLATE|\\[wWsS]|\[:|~\*? ([^'E]|$)`)
+
+// MayRefuseStoredRows reports whether c is valid, and may all the same fail for a row that release 0.1 has stored. That release
+// ignored COLLATE and had only ASCII characters in its classes, and its descriptors cannot be told from those of 0.2.
+func (c Check) MayRefuseStoredRows() bool {
+	return !c.IsNotValid && c.Expression.IsLegacy() &&
+		slices.ContainsFunc(c.Expression.Parts, func(part Part) bool { return ambiguousSyntax.MatchString(part.Text) })
 }
 
 // SeparateChecks returns the definition of t without the named constraints, and those of them that FormatDefinition includes.
@@ -67,8 +56,8 @@ func (t *Table) SeparateChecks(names []string) (definition string, checks []Chec
 		}
 	}
 	for _, check := range t.Checks {
-		if slices.Contains(names, check.Name) && !check.IsNotValid && !check.mayHaveSideEffect() {
-			checks = append(checks, t.PrepareCheck(check.Name))
+		if slices.Contains(names, check.Name) && !check.IsNotValid && !t.mayHaveSideEffect(check) {
+			checks = append(checks, check)
 		} else {
 			remainder.Checks = append(remainder.Checks, check)
 		}

@@ -1,178 +1,218 @@
 package catalog
 
 import (
-	"fmt"
+	"cmp"
+	"encoding/json"
 	"slices"
-	"strconv"
 	"strings"
 
-	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
+	"ordex.invalid/ordex.git/internal/data/expr"
 )
 
-// QuoteName returns name as an SQL identifier, in double quotes only if it needs them.
-func QuoteName(name string) string { return parser.QuoteName(name) }
-
-// formatShortName returns the SQL that names entry under the default search path.
-func formatShortName(entry Entry) string {
-	if entry.GetKind() == KindType && isBuiltInTypeName(entry.GetName()) {
-		return FormatName(entry)
-	}
-	return strings.TrimPrefix(FormatName(entry), PublicSchemaName+".")
+// Definition is the bound form of a default, a CHECK, an index expression or the query of a view: SQL in which each name
+// that can change is a reference. It is immutable, and only the rename of an index replaces it. printer.go writes it with the current names.
+type Definition struct {
+	Parts []Part `json:"parts"`
+	// Variant is that of all its functions.
+	Variant expr.Variant `json:"variant,omitempty"`
+	// IsUnbound marks the plain SQL of a descriptor of cluster version 3 or earlier, which the planner has yet to migrate.
+	IsUnbound bool `json:"-"`
 }
 
-// FormatDefinition returns the CREATE TABLE statement of t, with its valid constraints. It lacks the other indexes,
-// and what ListScriptStatements adds.
-func (t *Table) FormatDefinition() string {
-	t = t.QualifyEnums()
-	var elements []string
-	for _, position := range t.ListVisibleColumns() {
-		elements = append(elements, t.formatColumn(&t.Columns[position]))
-	}
-	for _, index := range t.ListVisibleIndexes() {
-		if index.IsConstraint && !t.isRepeatedKey(index) {
-			element := "CONSTRAINT " + QuoteName(index.Name) + " " + t.FormatConstraint(index)
-			if index != t.GetPrimaryIndex() {
-				element += index.formatOptions()
-			}
-			elements = append(elements, element)
-		}
-	}
-	for _, check := range t.Checks {
-		if !check.IsNotValid && !check.mayHaveSideEffect() {
-			check.Expression = textUpdater.UpdateCheck(t, check.Expression)
-			elements = append(elements, "CONSTRAINT "+QuoteName(check.Name)+" "+check.FormatConstraint())
-		}
-	}
-	return "CREATE TABLE " + formatShortName(t) + " (\n    " + strings.Join(elements, ",\n    ") + "\n)" + t.GetPrimaryIndex().formatOptions()
+// PartKind says what a Part stands for. Descriptors store its value.
+type PartKind string
+
+const (
+	// PartText is Text itself: SQL or, in an array, NULL.
+	PartText PartKind = ""
+	// PartColumn is the column at Position of the definition's table, and PartTable the name of that table.
+	PartColumn PartKind = "column"
+	PartTable  PartKind = "table"
+	// PartType is the name of the enum with the ID.
+	PartType PartKind = "type"
+	// PartRelation is a FROM item that reads the relation with the ID. The rest of the query knows its columns by
+	// ColumnAliases and Dependency.ColumnNames.
+	PartRelation PartKind = "relation"
+
+	// The other kinds are string literals.
+
+	// PartLabel is the member with the Key of the enum with the ID.
+	PartLabel PartKind = "label"
+	// PartSequence is the argument of a function such as nextval: the sequence with the ID.
+	PartSequence PartKind = "sequence"
+	// PartRelationName is a regclass: the relation with the ID or, if Key is set, its index of that name.
+	PartRelationName PartKind = "regclass"
+	// PartTypeName is a regtype: the enum with the ID, followed by Key, which is "[]" for its array type.
+	PartTypeName PartKind = "regtype"
+	// PartSchemaName and PartRoleName are the schema and the role with the ID.
+	PartSchemaName PartKind = "regnamespace"
+	PartRoleName   PartKind = "regrole"
+	// PartArray is an array of the literals in Elements.
+	PartArray PartKind = "array"
+)
+
+// IsName reports whether k is the name of a type, such as regclass, whose literals BindName takes.
+func (k PartKind) IsName() bool {
+	return k == PartRelationName || k == PartTypeName || kindsOutsideSchemas[k] != ""
 }
 
-// HasConstraintName reports whether an index, a foreign key or a CHECK constraint of t has name.
-func (t *Table) HasConstraintName(name string) bool {
-	return t.FindIndex(name) != nil || t.FindForeignKey(name) != nil || t.FindCheck(name) != nil
+var kindsOutsideSchemas = map[PartKind]Kind{PartSchemaName: KindSchema, PartRoleName: KindRole}
+
+// Part is a piece of a Definition.
+type Part struct {
+	Kind PartKind `json:"kind"`
+	// Text is, in a reference, the name at the time of the definition. It stands in while the catalog has no entry with the ID.
+	Text     string `json:"text,omitempty"`
+	ID       uint32 `json:"id,omitempty"`
+	Position int    `json:"position,omitempty"`
+	Key      string `json:"key,omitempty"`
+	Elements []Part `json:"elements,omitempty"`
+
+	// Alias qualifies the columns of a relation. HasAlias reports that the query declares it.
+	Alias         string   `json:"alias,omitempty"`
+	HasAlias      bool     `json:"has_alias,omitempty"`
+	ColumnAliases []string `json:"column_aliases,omitempty"`
+	// IsPositional reports that the query depends on the number of the relation's columns, and IsReadWhole that it
+	// uses the relation's row as one value.
+	IsPositional bool `json:"positional,omitempty"`
+	IsReadWhole  bool `json:"read_whole,omitempty"`
 }
 
-// isRepeatedKey reports whether index is a constraint with the columns of an earlier one. CREATE TABLE of PostgreSQL would drop it.
-func (t *Table) isRepeatedKey(index *Index) bool {
-	indexes := t.ListVisibleIndexes()
-	return index.IsConstraint && slices.ContainsFunc(indexes[:slices.Index(indexes, index)], func(earlier *Index) bool {
-		return earlier.IsConstraint && slices.Equal(earlier.ListKeyPositions(), index.ListKeyPositions()) && slices.Equal(earlier.IncludeColumns, index.IncludeColumns)
+// NewPlainDefinition returns the definition of SQL without references.
+func NewPlainDefinition(text string) Definition { return Definition{Parts: []Part{{Text: text}}} }
+
+// IsZero reports whether d is absent, as the default of a column may be.
+func (d Definition) IsZero() bool { return len(d.Parts) == 0 }
+
+// IsLegacy reports whether d keeps the results of release 0.2.
+func (d Definition) IsLegacy() bool { return d.Variant == expr.LegacyVariant }
+
+// HasReference reports whether d has a part of the kind with the ID.
+func (d Definition) HasReference(kind PartKind, id uint32) bool {
+	return slices.ContainsFunc(d.Parts, func(part Part) bool {
+		return part.Kind == kind && part.ID == id || Definition{Parts: part.Elements}.HasReference(kind, id)
 	})
 }
 
-// formatOptions returns the WITH clause of the options that last beyond the creation of i.
-func (i *Index) formatOptions() string {
-	if i.BucketCount == 0 {
-		return ""
-	}
-	return fmt.Sprintf(" WITH (hash_buckets='%d')", i.BucketCount)
-}
-
-func (t *Table) formatColumn(c *Column) string {
-	definition := QuoteName(c.Name) + " " + formatColumnType(c.Type)
-	if t.hasDefaultSerialName(c) {
-		definition = QuoteName(c.Name) + " serial" + strconv.Itoa(int(c.Type.Size()))
-	}
-	if c.Collation != "" {
-		definition += " COLLATE " + QuoteName(c.Collation)
-	}
-	// PostgreSQL refuses a name that another constraint of the table has.
-	if c.NotNullName != "" && c.NotNullName != t.Name+"_"+c.Name+"_not_null" && t.FindNotNullColumn(c.NotNullName) == c && !t.HasConstraintName(c.NotNullName) {
-		definition += " CONSTRAINT " + QuoteName(c.NotNullName)
-	}
-	if c.NotNull {
-		definition += " NOT NULL"
-	}
-	if c.Default != "" && len(c.DefaultDependencies) == 0 {
-		definition += " DEFAULT (" + textUpdater.UpdateDefault(c) + ")"
-	}
-	if c.Identity != IdentityNone && !c.SequenceObject.IsSerial {
-		options := c.formatIdentityOptions()
-		if c.SequenceObject.Name != "" {
-			options += " SEQUENCE NAME " + QuoteName(c.SequenceObject.Name)
+// WithRenamedIndex returns d after an index of table has been renamed, and whether d names it. An index has no lasting
+// ID, since TRUNCATE and imports replace it.
+func (d Definition) WithRenamedIndex(table *Table, oldName, newName string) (_ Definition, isNamed bool) {
+	d.Parts = editParts(d.Parts, func(part *Part) {
+		if part.Kind == PartRelationName && part.ID == table.ID && part.Key == oldName {
+			part.Key, part.Text, isNamed = newName, FormatQualifiedName(table.Schema, newName), true
 		}
-		definition += fmt.Sprintf(" GENERATED %s AS IDENTITY (%s)", c.Identity, options)
-	}
-	return definition
+	})
+	return d, isNamed
 }
 
-// hasDefaultSerialName reports whether a serial type recreates the sequence of c. That starts at 1, so its bounds must allow 1.
-func (t *Table) hasDefaultSerialName(c *Column) bool {
-	if !c.SequenceObject.IsSerial {
-		return false
+// editParts returns a copy of parts, to each of which and to whose elements edit has been applied.
+func editParts(parts []Part, edit func(*Part)) []Part {
+	parts = slices.Clone(parts)
+	for i := range parts {
+		edit(&parts[i])
+		parts[i].Elements = editParts(parts[i].Elements, edit)
 	}
-	low, high := c.Sequence.GetBounds()
-	return low <= 1 && high >= 1 && (c.SequenceObject.Name == "" || c.SequenceObject.Name == t.deriveSequenceName(c))
+	return parts
 }
 
-// String returns the words between GENERATED and AS IDENTITY.
-func (i Identity) String() string { return [...]string{"", "BY DEFAULT", "ALWAYS"}[i] }
-
-// ListVisibleIndexes returns the public indexes, without the primary index of a hidden key.
-func (t *Table) ListVisibleIndexes() (indexes []*Index) {
-	for _, index := range t.Indexes {
-		if index.State != IndexBuilding && !t.GetIndexedColumn(index.KeyColumns[0].Position).Hidden {
-			indexes = append(indexes, index)
+// ListColumns returns the positions of the columns in an expression of a table, in order of first use.
+func (d Definition) ListColumns() (positions []int) {
+	for _, part := range d.Parts {
+		if part.Kind == PartColumn && !slices.Contains(positions, part.Position) {
+			positions = append(positions, part.Position)
 		}
 	}
-	return indexes
+	return positions
 }
 
-// FormatIndex returns the CREATE INDEX statement of an index of t.
-func (t *Table) FormatIndex(index *Index) string {
-	if qualified := t.QualifyEnums(); qualified != t {
-		t, index = qualified, qualified.Indexes[slices.IndexFunc(t.Indexes, func(other *Index) bool { return other.ID == index.ID })]
-	}
-	command := "CREATE INDEX"
-	if index.Unique {
-		command = "CREATE UNIQUE INDEX"
-	}
-	predicate := ""
-	if index.Predicate != nil {
-		predicate = " WHERE " + index.FormatPredicate()
-	}
-	return fmt.Sprintf("%s %s ON %s USING btree %s%s%s",
-		command, QuoteName(index.Name), FormatName(t), t.formatIndexColumns(index), index.formatOptions(), predicate)
-}
-
-// FormatConstraint returns the PRIMARY KEY or UNIQUE clause that declares an index of t.
-func (t *Table) FormatConstraint(index *Index) string {
-	if index == t.GetPrimaryIndex() {
-		return "PRIMARY KEY " + t.formatIndexColumns(index)
-	}
-	return "UNIQUE " + t.formatIndexColumns(index)
-}
-
-// FormatConstraint returns the CHECK clause.
-func (c Check) FormatConstraint() string {
-	if c.IsNotValid {
-		return "CHECK (" + c.Expression + ") NOT VALID"
-	}
-	return "CHECK (" + c.Expression + ")"
-}
-
-func (t *Table) formatIndexColumns(index *Index) string {
-	var keys, included []string
-	for _, column := range index.KeyColumns {
-		key := t.FormatIndexedColumn(column.Position)
-		if column.Expression != nil {
-			key = column.Expression.formatKey()
+// VisitDefinitions passes each definition of entry. Only those of a decoded entry that nothing shares may be replaced.
+func VisitDefinitions(entry Entry, visit func(definition *Definition)) {
+	if object, isObject := entry.(*Object); isObject {
+		if object.View != nil {
+			visit(&object.View.Query)
 		}
-		switch {
-		case column.Descending && column.NullsFirst:
-			key += " DESC"
-		case column.Descending:
-			key += " DESC NULLS LAST"
-		case column.NullsFirst:
-			key += " NULLS FIRST"
+		return
+	}
+	table := entry.(*Table)
+	if table.Materialized != nil {
+		visit(&table.Materialized.Query)
+	}
+	for i := range table.Columns {
+		if !table.Columns[i].Default.IsZero() {
+			visit(&table.Columns[i].Default)
 		}
-		keys = append(keys, key)
 	}
-	for _, position := range index.IncludeColumns {
-		included = append(included, QuoteName(t.Columns[position].Name))
+	for i := range table.Checks {
+		visit(&table.Checks[i].Expression)
 	}
-	text := "(" + strings.Join(keys, ", ") + ")"
-	if len(included) > 0 {
-		text += " INCLUDE (" + strings.Join(included, ", ") + ")"
+	for _, index := range table.Indexes {
+		for _, expression := range index.ListExpressions() {
+			visit(&expression.Definition)
+		}
 	}
-	return text
+}
+
+// ReplaceDefinitionIDs renumbers the references in the definitions of a decoded entry. One without a new ID goes by its name.
+func ReplaceDefinitionIDs(entry Entry, newIDs map[uint32]uint32) {
+	VisitDefinitions(entry, func(definition *Definition) {
+		definition.Parts = editParts(definition.Parts, func(part *Part) { part.ID = newIDs[part.ID] })
+	})
+}
+
+// BindName returns the part for the text of a literal of the kind. Its ID is 0 if the text names no entry under the search path of c.
+func (c *Catalog) BindName(kind PartKind, text string) Part {
+	part, elementText := Part{Kind: kind, Text: text}, strings.TrimSuffix(text, "[]")
+	schema, name, _ := SplitQualifiedName(elementText) // An invalid name matches nothing.
+	if kind == PartTypeName {
+		if enum := c.ResolveObject(KindType, schema, name); enum != nil && (schema != "" || !isBuiltInTypeName(name)) {
+			part.ID, part.Key = enum.ID, text[len(elementText):]
+		}
+	} else if kind != PartRelationName {
+		part.ID = cmp.Or(c.FindObject(kindsOutsideSchemas[kind], name), &Object{}).ID
+	} else if table, index := c.FindIndex(c.ResolveName(KindTable, schema, name)); index != nil {
+		part.ID, part.Key = table.ID, index.Name
+	} else if entry, _ := c.ResolveRelationText(text); entry != nil {
+		part.ID = entry.GetID()
+	}
+	part.Text = printer{catalog: c, isForBinder: true}.formatName(part)
+	return part
+}
+
+// definitionFields and partFields lack the JSON methods.
+type (
+	definitionFields Definition
+	partFields       Part
+)
+
+// MarshalJSON writes SQL without references as a string, as cluster version 3 wrote all definitions.
+func (d Definition) MarshalJSON() ([]byte, error) {
+	if len(d.Parts) == 1 && d.Parts[0].Kind == PartText && !d.IsLegacy() {
+		return json.Marshal(d.Parts[0])
+	}
+	return json.Marshal(definitionFields(d))
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (d *Definition) UnmarshalJSON(data []byte) error {
+	if data[0] == '"' {
+		d.Parts = make([]Part, 1)
+		return json.Unmarshal(data, &d.Parts[0])
+	}
+	return json.Unmarshal(data, (*definitionFields)(d))
+}
+
+// MarshalJSON writes a PartText as a string.
+func (p Part) MarshalJSON() ([]byte, error) {
+	if p.Kind == PartText {
+		return json.Marshal(p.Text)
+	}
+	return json.Marshal(partFields(p))
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (p *Part) UnmarshalJSON(data []byte) error {
+	if data[0] == '"' {
+		return json.Unmarshal(data, &p.Text)
+	}
+	return json.Unmarshal(data, (*partFields)(p))
 }

@@ -16,19 +16,9 @@ import (
 // The format version is the first byte of a stored descriptor. JSON follows it.
 const (
 	baseFormatVersion = 1
-	// bucketFormatVersion marks a table with hash buckets, so that a gateway that would ignore them refuses it.
-	bucketFormatVersion = 2
-	// foreignKeyFormatVersion does the same for foreign keys.
-	foreignKeyFormatVersion = 3
-	// migrationFormatVersion does the same for dropped columns and unvalidated CHECK constraints.
-	migrationFormatVersion = 4
-	// objectReferenceFormatVersion does the same for schemas, sequences and references to objects.
-	objectReferenceFormatVersion = 5
-	// computedIndexFormatVersion does the same for partial and expression indexes.
-	computedIndexFormatVersion = 6
-	// revisedFormatVersion does the same for revised definitions.
-	revisedFormatVersion = 7
-	latestFormatVersion  = revisedFormatVersion
+	// textFormatVersion is the last with definitions in plain SQL. The versions up to it only added fields.
+	textFormatVersion   = 7
+	latestFormatVersion = 8
 )
 
 // EncodeDescriptor returns the stored form of t. Meta keeps the table's ID and version beside it.
@@ -36,28 +26,13 @@ func (t *Table) EncodeDescriptor() ([]byte, error) {
 	if err := checkEnumCopies(t); err != nil {
 		return nil, err
 	}
+	version := byte(latestFormatVersion)
+	if t.HasTextFormat {
+		t, version = convertToTextFormat(t), textFormatVersion
+	}
 	body, err := json.Marshal(t.omitDefaultNames())
 	if err != nil {
 		return nil, fmt.Errorf("encode descriptor of table %q: %w", t.Name, err)
-	}
-	version := byte(baseFormatVersion)
-	if slices.ContainsFunc(t.Indexes, func(index *Index) bool { return index.BucketCount > 0 }) {
-		version = bucketFormatVersion
-	}
-	if len(t.ForeignKeys) > 0 {
-		version = foreignKeyFormatVersion
-	}
-	if slices.ContainsFunc(t.Columns, func(c Column) bool { return c.IsDropped }) || slices.ContainsFunc(t.Checks, func(c Check) bool { return c.IsNotValid }) {
-		version = migrationFormatVersion
-	}
-	if t.Schema != "" || len(ListReferencedIDs(t))+len(t.Grants) > 0 || slices.ContainsFunc(t.Columns, hasSequenceOptions) {
-		version = objectReferenceFormatVersion
-	}
-	if slices.ContainsFunc(t.Indexes, func(index *Index) bool { return !index.IsPlain() }) {
-		version = computedIndexFormatVersion
-	}
-	if HasRevisedDefinition(t) {
-		version = revisedFormatVersion
 	}
 	return verifyDescriptor(t, append([]byte{version}, body...))
 }
@@ -66,7 +41,9 @@ func (t *Table) EncodeDescriptor() ([]byte, error) {
 func checkEnumCopies(entry Entry) error {
 	totalBytes := 0
 	for _, column := range GetColumns(entry) {
-		totalBytes += column.Type.GetStoredEnumBytes()
+		for _, dataType := range column.ListDefaultTypes() {
+			totalBytes += dataType.GetStoredEnumBytes()
+		}
 	}
 	return types.CheckStoredEnumBytes(totalBytes)
 }
@@ -92,8 +69,11 @@ func DecodeDescriptor(id uint32, version uint64, descriptor []byte) (*Table, err
 	if !table.hasValidIndexes() {
 		return nil, fmt.Errorf("descriptor of table %d has no primary index, or an index with a missing column or an invalid bucket count", id)
 	}
-	if err := table.checkIndexExpressions(); err != nil {
+	if err := table.checkDefinitions(); err != nil {
 		return nil, fmt.Errorf("decode descriptor of table %d: %w", id, err)
+	}
+	if descriptor[0] <= textFormatVersion {
+		convertFromTextFormat(table)
 	}
 	stored.restoreDefaultNames()
 	table.BuildLayouts()
@@ -117,14 +97,16 @@ func (t *Table) BuildLayouts() {
 		}
 	}
 	primary := t.GetPrimaryIndex()
-	t.ComputedColumns, t.functionVariants = nil, t.findFunctionVariants()
-	t.constraintNames = t.listConstraintNames()
+	t.ComputedColumns, t.constraintNames = nil, t.listConstraintNames()
 	for _, index := range t.Indexes {
-		layout := &encoding.IndexLayout{IndexID: index.ID, IsUnique: index.Unique, BucketCount: index.BucketCount}
+		layout := &encoding.IndexLayout{IndexID: index.ID, IsUnique: index.Unique, HasEqualNulls: index.HasEqualNulls, BucketCount: index.BucketCount}
 		layout.Computation = t.addComputation(index)
 		keyPositions := index.ListKeyPositions()
 		for _, column := range index.KeyColumns {
 			layout.KeyColumns = append(layout.KeyColumns, t.NewKeyColumn(column))
+		}
+		if index.IsInverted {
+			layout.KeyColumns, keyPositions = []encoding.KeyColumn{encoding.TermColumn}, nil
 		}
 		for _, column := range primary.KeyColumns {
 			if !slices.Contains(keyPositions, column.Position) {
@@ -140,7 +122,11 @@ func (t *Table) BuildLayouts() {
 			}
 		}
 		index.Layout = layout
+		if index.IsInverted {
+			index.TermInputColumns = layout.ListInputColumns()
+		}
 	}
+	t.oldRowPositions = t.findOldRowPositions()
 }
 
 // NewKeyColumn returns the encoding of a key column of t.

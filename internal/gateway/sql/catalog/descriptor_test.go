@@ -18,14 +18,14 @@ func newTestTable(t testing.TB) *Table {
 		ID: 7, Version: 3, Name: "Order",
 		Columns: []Column{
 			{Name: "id", Type: types.Int8, NotNull: true, Identity: IdentityAlways, Sequence: Sequence{CounterID: 9, Start: 5, First: 5, Increment: 2}},
-			{Name: "select", Type: varchar, Default: "''", Missing: types.NewText("")},
+			{Name: "select", Type: varchar, Default: NewPlainDefinition("''"), Missing: types.NewText("")},
 			{Name: "total", Type: types.Int4},
 		},
 		Indexes: []*Index{
 			{ID: 8, Name: "order_pkey", Unique: true, IsConstraint: true, KeyColumns: []KeyColumn{{Position: 0}}},
 			{ID: 10, Name: "by_total", KeyColumns: []KeyColumn{{Position: 2, Descending: true}}, IncludeColumns: []int{1}},
 		},
-		Checks: []Check{{Name: "positive", Expression: "total > 0"}},
+		Checks: []Check{{Name: "positive", Expression: NewPlainDefinition("total > 0")}},
 	}
 	table.BuildLayouts()
 	return table
@@ -64,12 +64,12 @@ func TestDescriptorRoundTrip(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, table, decoded)
 	require.False(t, decoded.Columns[1].Missing.IsNull())
-	require.EqualValues(t, baseFormatVersion, descriptor[0])
+	require.EqualValues(t, latestFormatVersion, descriptor[0])
 
 	table.Indexes[1].BucketCount = 16
 	descriptor, err = table.EncodeDescriptor()
 	require.NoError(t, err)
-	require.EqualValues(t, bucketFormatVersion, descriptor[0])
+	require.EqualValues(t, latestFormatVersion, descriptor[0])
 	decoded, err = DecodeDescriptor(table.ID, table.Version, descriptor)
 	require.NoError(t, err)
 	require.Equal(t, 16, decoded.Indexes[1].Layout.BucketCount)

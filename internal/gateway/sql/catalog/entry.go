@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"ordex.invalid/ordex.git/internal/data/types"
 	"slices"
 )
 
@@ -29,6 +30,8 @@ type Properties struct {
 	// OwnerID is 0 for the built-in administrator. The owner has all privileges.
 	OwnerID uint32  `json:"owner,omitempty"`
 	Grants  []Grant `json:"grants,omitempty"`
+	// HasTextFormat selects the descriptor format of cluster version 3 (descriptor_version3.go).
+	HasTextFormat bool `json:"-"`
 }
 
 // GetOwnerID returns the role that owns the entry.
@@ -56,16 +59,16 @@ func (p *Properties) GetSchemaName() string { return cmp.Or(p.Schema, PublicSche
 // Dependency says that its holder needs another entry, which DROP then removes only with CASCADE.
 type Dependency struct {
 	ID uint32 `json:"id"`
-	// Name is how the holder's SQL text spells the entry, which may since have been renamed.
+	// Name is the qualified name that the entry had when the holder was defined. The binder knows the entry by it.
 	Name string `json:"name,omitempty"`
 	// Columns has the positions of the table columns that the holder needs.
 	Columns []int `json:"columns,omitempty"`
 	// ColumnNames has, by position, the columns that the relation had when a view was defined.
 	ColumnNames []string `json:"column_names,omitempty"`
+	// Enum is a copy of the enum that a default names, which is bound without a catalog. It needs cluster version 4.
+	Enum *types.Enum `json:"enum,omitempty"`
 	// IsAutomatic drops the holder even without CASCADE.
 	IsAutomatic bool `json:"automatic,omitempty"`
-	// IsLiteral marks, until the definition is stored, an entry that a view names only in a cast to regclass.
-	IsLiteral bool `json:"-"`
 }
 
 // FindMissing returns the first of dependencies whose entry or column is not in c, or nil.
@@ -122,7 +125,12 @@ func (t *Table) GetID() uint32 { return t.ID }
 func (t *Table) GetVersion() uint64 { return t.Version }
 
 // GetKind implements Entry.
-func (t *Table) GetKind() Kind { return KindTable }
+func (t *Table) GetKind() Kind {
+	if t.Materialized != nil {
+		return KindMaterializedView
+	}
+	return KindTable
+}
 
 // GetName implements Entry.
 func (t *Table) GetName() string { return t.Name }
@@ -133,13 +141,13 @@ func (t *Table) GetKey() string { return JoinName(t.Schema, t.Name) }
 // VisitReferences implements Entry.
 func (t *Table) VisitReferences(visit func(id *uint32)) {
 	t.visitRoles(visit)
+	if t.Materialized != nil {
+		visitDependencies(t.Materialized.Dependencies, visit)
+	}
 	for i := range t.Columns {
 		visitGrants(t.Columns[i].SequenceObject.Grants, visit)
 		visit(&t.Columns[i].TypeID)
 		visitDependencies(t.Columns[i].DefaultDependencies, visit)
-	}
-	for _, check := range t.Checks {
-		visitDependencies(check.Dependencies, visit)
 	}
 }
 

@@ -6,8 +6,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/data/types"
-	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
-	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
 // The OID of an entry is its ID plus FirstUserOID, and that of the array type of an enum its ID plus firstArrayOID.
@@ -33,6 +31,27 @@ func GetTypeID(t types.Type) uint32 {
 
 // SetType sets Type and TypeID.
 func (c *Column) SetType(t types.Type) { c.Type, c.TypeID = t, GetTypeID(t) }
+
+// ListDefaultTypes returns the type of c, and the other enums that its default names.
+func (c *Column) ListDefaultTypes() []types.Type {
+	result := []types.Type{c.Type}
+	for _, dependency := range c.DefaultDependencies {
+		if dependency.Enum != nil {
+			result = append(result, types.NewEnumType(*dependency.Enum))
+		}
+	}
+	return result
+}
+
+// ChangeType is SetType for a column that may have a default, which keeps the enums that it names.
+func (c *Column) ChangeType(t types.Type) {
+	dependencies := slices.Clone(c.DefaultDependencies)
+	if enum := c.Type.GetEnum(); enum != nil && c.Default.HasReference(PartType, c.TypeID) {
+		dependencies = append(dependencies, Dependency{ID: c.TypeID, Name: FormatQualifiedName(enum.Schema, enum.Name), Enum: enum})
+	}
+	c.SetType(t)
+	c.DefaultDependencies = slices.DeleteFunc(dependencies, func(dependency Dependency) bool { return dependency.Enum != nil && dependency.ID == c.TypeID })
+}
 
 // LookupType is types.LookupOID with the enums of c.
 func (c *Catalog) LookupType(oid uint32, modifier int32) (types.Type, bool) {
@@ -67,105 +86,6 @@ func IsEnumName(name *pg.TypeName, enum *types.Enum) bool {
 		(len(parts) == 1 || parts[len(parts)-2].GetString_().GetSval() == enum.Schema)
 }
 
-// resolveEnumName returns the index in candidates of the enum that name, which may be nil, stands for, or -1. As when stored
-// text is bound, a built-in type of Ordex comes first, and then the first match.
-func resolveEnumName(name *pg.TypeName, candidates []types.Type) int {
-	if parts := name.GetNames(); len(parts) == 1 {
-		if _, err := types.LookupName(parts[0].GetString_().GetSval(), nil); err == nil {
-			return -1
-		}
-	}
-	return slices.IndexFunc(candidates, func(candidate types.Type) bool { return IsEnumName(name, candidate.GetEnum()) })
-}
-
-// ListCastEnumIDs returns the IDs of the enums that the casts in root, a constraint or an index expression of t, name.
-func (t *Table) ListCastEnumIDs(root *pg.Node) (ids []uint32) {
-	columnTypes := t.ListColumnTypes()
-	syntaxtree.Walk(root, func(node *pg.Node) bool {
-		if index := resolveEnumName(node.GetTypeCast().GetTypeName(), columnTypes); index >= 0 {
-			ids = append(ids, GetTypeID(columnTypes[index]))
-		}
-		return true
-	})
-	return ids
-}
-
-// NamesEnum reports whether text, a stored expression of t, has a cast to enum.
-func (t *Table) NamesEnum(text string, enum *types.Enum) bool {
-	root, _ := parser.ParseExpression(text) // The text was formatted from a syntax tree.
-	return slices.Contains(t.ListCastEnumIDs(root), enum.OID-FirstUserOID)
-}
-
-// ConvertEnumDefault turns the labels in the default of c into text, if c no longer has the enum of previousType. It
-// converts only constants and arrays of them, since an operator or a function may depend on the order of the labels.
-func (c *Column) ConvertEnumDefault(previousType types.Type) error {
-	if previousID := GetTypeID(previousType); c.Default == "" || previousID == 0 || previousID == c.TypeID {
-		return nil
-	}
-	root, err := parser.ParseExpression(c.Default)
-	if err != nil || !isConstantValue(root) {
-		return err
-	}
-	syntaxtree.Walk(root, func(node *pg.Node) bool {
-		if name := node.GetTypeCast().GetTypeName(); resolveEnumName(name, []types.Type{previousType}) == 0 {
-			name.Names = []*pg.Node{pg.MakeStrNode("text")}
-		}
-		return true
-	})
-	c.Default, err = parser.FormatExpression(root)
-	return err
-}
-
-// isConstantValue reports whether node has only literals, casts and array constructors.
-func isConstantValue(node *pg.Node) bool {
-	if cast := node.GetTypeCast(); cast != nil {
-		return isConstantValue(cast.Arg)
-	}
-	if array := node.GetAArrayExpr(); array != nil {
-		return !slices.ContainsFunc(array.Elements, func(element *pg.Node) bool { return !isConstantValue(element) })
-	}
-	return node.GetAConst() != nil
-}
-
-// KeepEnumCasts makes each cast in t, a clone of previous, name the enum that it names in previous, if a column still has that.
-// It follows a change of the name of an enum or of the type of a column.
-func (t *Table) KeepEnumCasts(previous *Table) error {
-	if !slices.ContainsFunc(t.Columns, func(column Column) bool { return column.TypeID != 0 }) {
-		return nil
-	}
-	return t.EditTrees(func(root *pg.Node, defaultOf *Column) error {
-		before, after := previous.ListColumnTypes(), t.ListColumnTypes()
-		if defaultOf != nil {
-			position, _ := t.FindColumn(defaultOf.Name)
-			before, after = before[position:position+1], after[position:position+1]
-		}
-		syntaxtree.Walk(root, func(node *pg.Node) bool {
-			name := node.GetTypeCast().GetTypeName()
-			if index := resolveEnumName(name, before); index >= 0 {
-				restoreEnumName(name, before[index].GetEnum(), after)
-			}
-			return true
-		})
-		return nil
-	})
-}
-
-// restoreEnumName makes name stand for the version of previous that is among candidates, if there is one.
-func restoreEnumName(name *pg.TypeName, previous *types.Enum, candidates []types.Type) {
-	index := slices.IndexFunc(candidates, func(candidate types.Type) bool { return candidate.Element().OID() == previous.OID })
-	if index < 0 {
-		return
-	}
-	enum := candidates[index].GetEnum()
-	if enum.Name == previous.Name && enum.Schema == previous.Schema && resolveEnumName(name, candidates) == index {
-		return
-	}
-	name.Names = []*pg.Node{pg.MakeStrNode(enum.Name)}
-	if needsSchema(enum) || resolveEnumName(name, candidates) != index {
-		name.Names = []*pg.Node{pg.MakeStrNode(enum.Schema), pg.MakeStrNode(enum.Name)}
-	}
-}
-
 // ReplaceEnums changes the copies of enum definitions that a clone of a table or view has, so that the rows of
 // a table can be read with its descriptor alone. replacements has the new types by the OIDs of the old ones.
 func ReplaceEnums(entry Entry, replacements map[uint32]types.Type) {
@@ -194,14 +114,13 @@ func ReplaceEnums(entry Entry, replacements map[uint32]types.Type) {
 		}
 	}
 	for position := range columns {
-		columns[position].Type = convert(columns[position].Type)
-	}
-}
-
-// updateTypeName replaces the parts of a type name in a view by the current ones.
-func (c *Catalog) updateTypeName(parts []*pg.Node, dependencies []Dependency) {
-	if object := c.FindRecordedType(parts, dependencies); object != nil {
-		parts[0], parts[1] = pg.MakeStrNode(object.GetSchemaName()), pg.MakeStrNode(object.Name)
+		column := &columns[position]
+		column.Type, column.DefaultDependencies = convert(column.Type), slices.Clone(column.DefaultDependencies)
+		for i, dependency := range column.DefaultDependencies {
+			if dependency.Enum != nil {
+				column.DefaultDependencies[i].Enum = convert(types.NewEnumType(*dependency.Enum)).GetEnum()
+			}
+		}
 	}
 }
 

@@ -2,7 +2,7 @@ package catalog
 
 // ListImplicitNames returns the keys of the entry's row type and of its columns' sequences, which are no entries of their own.
 func ListImplicitNames(entry Entry) (keys []string) {
-	if entry.GetKey() == "" || entry.GetKind() != KindTable && entry.GetKind() != KindView {
+	if entry.GetKey() == "" || !entry.GetKind().HasRowType() {
 		return nil
 	}
 	if table, isTable := entry.(*Table); isTable {

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -14,16 +16,16 @@ import (
 
 // IndexExpression is the predicate or a computed key column of an index. It is immutable.
 type IndexExpression struct {
-	// Text is SQL, for catalogs and dumps. Tree is what writers and stores evaluate.
-	Text string      `json:"text"`
-	Tree expr.Stored `json:"tree"`
-	// IsRevised is not set in a legacy definition.
-	IsRevised bool `json:"revised,omitempty"`
+	// Definition gives the SQL, for catalogs and dumps. Tree is what writers and stores evaluate.
+	Definition Definition  `json:"text"`
+	Tree       expr.Stored `json:"tree"`
+	// HasCurrentVariant is set only in the text format.
+	HasCurrentVariant bool `json:"revised,omitempty"`
 	// RefusesHostZone reports that Table.RefuseHostZone has changed Tree.
 	RefusesHostZone bool `json:"refuses_host_zone,omitempty"`
 }
 
-// RefuseHostZone makes a new legacy expression refuse the zone localtime, as a revised one does.
+// RefuseHostZone makes an expression refuse the zone localtime, as all but those of release 0.2 do.
 func (t *Table) RefuseHostZone(expression *IndexExpression) {
 	tree := expr.Encode(expr.RefuseHostZone(t.buildExpression(expression)))
 	if !reflect.DeepEqual(tree, expression.Tree) {
@@ -31,9 +33,9 @@ func (t *Table) RefuseHostZone(expression *IndexExpression) {
 	}
 }
 
-// IsPlain reports whether the index has an entry for every row, and only columns in its key.
+// IsPlain reports whether the index has one entry for every row, and only columns in its key.
 func (i *Index) IsPlain() bool {
-	return i.Predicate == nil && !slices.ContainsFunc(i.KeyColumns, func(key KeyColumn) bool { return key.Expression != nil })
+	return i.Predicate == nil && !i.IsInverted && !slices.ContainsFunc(i.KeyColumns, func(key KeyColumn) bool { return key.Expression != nil })
 }
 
 // Clone returns a copy of i whose key columns the caller may change.
@@ -60,11 +62,26 @@ func (i *Index) EditExpressions(edit func(expression *IndexExpression, isPredica
 
 // ListExpressions returns the predicate and the computed key columns of i.
 func (i *Index) ListExpressions() (expressions []*IndexExpression) {
-	_ = i.Clone().EditExpressions(func(expression *IndexExpression, _ bool) error {
-		expressions = append(expressions, expression)
-		return nil
-	})
+	if i.Predicate != nil {
+		expressions = append(expressions, i.Predicate)
+	}
+	for _, key := range i.KeyColumns {
+		if key.Expression != nil {
+			expressions = append(expressions, key.Expression)
+		}
+	}
 	return expressions
+}
+
+// IsLegacy reports whether an expression of i keeps the results of release 0.2.
+func (i *Index) IsLegacy() bool {
+	return slices.ContainsFunc(i.ListExpressions(), func(expression *IndexExpression) bool { return expression.Definition.IsLegacy() })
+}
+
+// MayUseHostZone reports whether the entries of i can depend on the time zone of the machines that have written them.
+func (i *Index) MayUseHostZone() bool {
+	computation := i.Layout.Computation
+	return computation != nil && (expr.MayUseHostZone(computation.Predicate) || slices.ContainsFunc(computation.Values, expr.MayUseHostZone))
 }
 
 // ListColumnTypes returns the type of each of Columns.
@@ -96,18 +113,24 @@ func (t *Table) GetKeyType(key KeyColumn) types.Type {
 func (t *Table) buildExpression(expression *IndexExpression) expr.Expr {
 	built, err := expression.Tree.Build(t.ListColumnTypes())
 	if err != nil {
-		panic(fmt.Sprintf("index expression %s of table %q is invalid: %v", expression.Text, t.Name, err))
+		panic(fmt.Sprintf("index expression %s of table %q is invalid: %v", t.FormatExpression(expression.Definition), t.Name, err))
 	}
 	return built
 }
 
-func (t *Table) checkIndexExpressions() (err error) {
-	for i := 0; i < len(t.Indexes) && err == nil; i++ {
-		err = t.Indexes[i].EditExpressions(func(expression *IndexExpression, _ bool) error {
-			expression.restoreNegativeScales()
-			_, err := expression.Tree.Build(t.ListColumnTypes())
-			return err
-		})
+// checkDefinitions verifies that the definitions of a decoded table can be printed, and its index expressions built.
+func (t *Table) checkDefinitions() (err error) {
+	VisitDefinitions(t, func(definition *Definition) {
+		isQuery := t.Materialized != nil && definition == &t.Materialized.Query
+		if !isQuery && slices.ContainsFunc(definition.Parts, func(part Part) bool { return uint(part.Position) >= uint(len(t.Columns)) || part.Kind == PartRelation }) {
+			err = errors.New("an expression refers to a missing column or to a relation")
+		}
+	})
+	for _, index := range t.Indexes {
+		for _, expression := range index.ListExpressions() {
+			_, buildError := expression.Tree.Build(t.ListColumnTypes())
+			err = cmp.Or(err, buildError)
+		}
 	}
 	return err
 }
@@ -126,20 +149,24 @@ func (t *Table) addComputation(index *Index) *encoding.Computation {
 			value := t.buildExpression(key.Expression)
 			key.Position = computation.FirstPosition + len(computation.Values)
 			computation.Values = append(computation.Values, value)
-			t.ComputedColumns = append(t.ComputedColumns, Column{Name: key.Expression.formatKey(), Type: value.Type()})
+			t.ComputedColumns = append(t.ComputedColumns, Column{Name: t.formatKey(key.Expression), Type: value.Type()})
+		}
+		if key := index.KeyColumns[k]; index.IsInverted {
+			computation.TermSources = append(computation.TermSources, encoding.TermSource{Column: key.Position, Type: t.GetKeyType(key), OmitsKeys: key.HasPathOperators})
 		}
 	}
 	return computation
 }
 
-// formatKey returns the expression as CREATE INDEX lists it: in parentheses, unless it is a function call.
-func (e *IndexExpression) formatKey() string {
-	if name, _, _ := strings.Cut(e.Text, "("); e.Tree.Kind == "function" && strings.EqualFold(name, e.Tree.Name) {
-		if root, _ := parser.ParseExpression(e.Text); root.GetFuncCall() != nil || root.GetCoalesceExpr() != nil {
-			return e.Text
+// formatKey returns expression as CREATE INDEX lists it: in parentheses, unless it is a function call.
+func (t *Table) formatKey(expression *IndexExpression) string {
+	text := t.FormatExpression(expression.Definition)
+	if name, _, _ := strings.Cut(text, "("); expression.Tree.Kind == "function" && strings.EqualFold(name, expression.Tree.Name) {
+		if root, _ := parser.ParseExpression(text); root.GetFuncCall() != nil || root.GetCoalesceExpr() != nil {
+			return text
 		}
 	}
-	return "(" + e.Text + ")"
+	return "(" + text + ")"
 }
 
 // FormatIndexedColumn returns the SQL of the result of GetIndexedColumn.
@@ -161,10 +188,10 @@ func (i *Index) ListRequiredColumns() []int {
 	return positions
 }
 
-// FormatPredicate returns the condition of a partial index, and "" for any other.
-func (i *Index) FormatPredicate() string {
-	if i.Predicate == nil {
+// FormatPredicate returns the condition of a partial index of t, and "" for any other.
+func (t *Table) FormatPredicate(index *Index) string {
+	if index.Predicate == nil {
 		return ""
 	}
-	return "(" + i.Predicate.Text + ")"
+	return "(" + t.FormatExpression(index.Predicate.Definition) + ")"
 }

@@ -11,16 +11,22 @@ type Kind string
 
 // The kinds.
 const (
-	KindTable    Kind = "table"
-	KindView     Kind = "view"
-	KindSequence Kind = "sequence"
-	KindType     Kind = "type"
-	KindSchema   Kind = "schema"
-	KindRole     Kind = "role"
+	KindTable            Kind = "table"
+	KindView             Kind = "view"
+	KindMaterializedView Kind = "materialized view"
+	KindSequence         Kind = "sequence"
+	KindType             Kind = "type"
+	KindSchema           Kind = "schema"
+	KindRole             Kind = "role"
+	// KindPublication needs cluster version 4.
+	KindPublication Kind = "publication"
 )
 
 // IsRelation reports whether k shares the namespace of tables and indexes.
-func (k Kind) IsRelation() bool { return k == KindTable || k == KindView || k == KindSequence }
+func (k Kind) IsRelation() bool { return k.HasRowType() || k == KindSequence }
+
+// HasRowType reports whether an entry of kind k has columns, and so also takes its name among the types.
+func (k Kind) HasRowType() bool { return k == KindTable || k == KindView || k == KindMaterializedView }
 
 // IsInSchema reports whether the entries of kind k belong to a schema.
 func (k Kind) IsInSchema() bool { return k.IsRelation() || k == KindType }

@@ -94,7 +94,7 @@ func (c *Catalog) ResolveRelation(schema, name string) (Entry, error) {
 
 // FindHiddenSchema returns schema, unless that is empty and a system relation hides a relation with the name on the search
 // path: then it returns the schema of that relation. It serves statements that a system relation can only fail, and in which
-// the dumps of d01c3c0 omit the schema.
+// the dumps of release 0.2 omit the schema.
 func (c *Catalog) FindHiddenSchema(schema, name string) string {
 	if schema != "" || !isSystemRelationName(name) {
 		return schema

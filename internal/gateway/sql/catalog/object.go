@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -8,8 +9,12 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 )
 
-// objectFormatVersion is the first byte of an object's descriptor. The versions of tables stay below it.
-const objectFormatVersion = 128
+// The first byte of an object's descriptor. The versions of tables stay below objectFormatVersion.
+const (
+	objectFormatVersion = 128
+	// boundViewFormatVersion is that of a view whose query is not plain SQL.
+	boundViewFormatVersion = 129
+)
 
 // The IDs of built-in objects are above any that the counter gives.
 const (
@@ -41,6 +46,7 @@ type Object struct {
 	Sequence    *Sequence          `json:"sequence,omitempty"`
 	View        *View              `json:"view,omitempty"`
 	Role        *Role              `json:"role,omitempty"`
+	Publication *Publication       `json:"publication,omitempty"`
 	EnumMembers []types.EnumMember `json:"enum_members,omitempty"`
 	// IsInTable marks the sequence of an identity or serial column, which meta holds only as part of the table.
 	IsInTable bool `json:"-"`
@@ -75,9 +81,12 @@ func (o *Object) VisitReferences(visit func(id *uint32)) {
 	if o.Role != nil {
 		o.Role.visitReferences(visit)
 	}
+	if o.Publication != nil {
+		o.Publication.visitReferences(visit)
+	}
 }
 
-// Clone returns a copy of o, its Sequence, View and Role. The caller replaces its other parts, and does not change them.
+// Clone returns a copy of o, its Sequence, View, Role and Publication. The caller replaces its other parts, and does not change them.
 func (o *Object) Clone() *Object {
 	clone := *o
 	if o.Sequence != nil {
@@ -85,6 +94,9 @@ func (o *Object) Clone() *Object {
 	}
 	if o.Role != nil {
 		clone.Role = o.Role.clone()
+	}
+	if o.Publication != nil {
+		clone.Publication = o.Publication.clone()
 	}
 	if o.View != nil {
 		clone.View = new(*o.View)
@@ -98,20 +110,36 @@ func (o *Object) EncodeDescriptor() ([]byte, error) {
 	if err := checkEnumCopies(o); err != nil {
 		return nil, err
 	}
+	version := byte(objectFormatVersion)
+	if o.HasTextFormat {
+		o = convertToTextFormat(o)
+	} else if o.View != nil {
+		version = boundViewFormatVersion
+	}
 	body, err := json.Marshal(o)
 	if err != nil {
 		return nil, fmt.Errorf("encode descriptor of %s: %w", DescribeEntry(o), err)
 	}
-	return verifyDescriptor(o, append([]byte{objectFormatVersion}, body...))
+	return verifyDescriptor(o, append([]byte{version}, body...))
 }
 
 func decodeObject(id uint32, version uint64, descriptor []byte) (*Object, error) {
-	if descriptor[0] != objectFormatVersion {
-		return nil, fmt.Errorf("descriptor of object %d has format version %d, expected %d", id, descriptor[0], objectFormatVersion)
+	if descriptor[0] > boundViewFormatVersion {
+		return nil, fmt.Errorf("descriptor of object %d has format version %d, expected at most %d", id, descriptor[0], boundViewFormatVersion)
 	}
 	object := &Object{ID: id, Version: version}
 	if err := json.Unmarshal(descriptor[1:], object); err != nil {
 		return nil, fmt.Errorf("decode descriptor of object %d: %w", id, err)
 	}
+	if descriptor[0] == objectFormatVersion {
+		convertFromTextFormat(object)
+	}
 	return object, nil
+}
+
+// HasSameDescriptor reports whether o and other are stored as the same bytes.
+func (o *Object) HasSameDescriptor(other *Object) bool {
+	first, firstErr := o.EncodeDescriptor()
+	second, secondErr := other.EncodeDescriptor()
+	return firstErr == nil && secondErr == nil && bytes.Equal(first, second)
 }

@@ -62,7 +62,7 @@ func (p Privileges) FormatLetters() string {
 // GetAllPrivileges returns what ALL PRIVILEGES means for an entry of kind k.
 func (k Kind) GetAllPrivileges() Privileges {
 	switch k {
-	case KindTable, KindView:
+	case KindTable, KindView, KindMaterializedView:
 		return Insert | Select | Update | Delete | Truncate | References | Trigger | Maintain
 	case KindSequence:
 		return Select | Update | Usage
@@ -185,6 +185,10 @@ func (c *Catalog) CheckAccess(p *Principal, entry Entry, privileges Privileges) 
 
 // CheckSchemaUsage returns SQLSTATE 42501 unless p may name entry.
 func (c *Catalog) CheckSchemaUsage(p *Principal, entry Entry) error {
+	// The entry may have moved to another schema since.
+	if c.present != nil && c.present.GetEntry(entry.GetID()) != nil {
+		return c.present.CheckSchemaUsage(p, c.present.GetEntry(entry.GetID()))
+	}
 	if schema := c.GetSchemaOf(entry); schema != nil {
 		return p.CheckAny(schema, Usage)
 	}

@@ -1,6 +1,12 @@
 package catalog
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+)
 
 // AdministratorName is the built-in superuser. Each gateway has its password in a file, so the catalog has none.
 const AdministratorName = "ordex"
@@ -9,6 +15,8 @@ const AdministratorName = "ordex"
 type Role struct {
 	CanLogIn    bool `json:"login,omitempty"`
 	IsSuperuser bool `json:"superuser,omitempty"`
+	// CanReplicate is the attribute REPLICATION, from cluster version 4 on.
+	CanReplicate bool `json:"replication,omitempty"`
 	// CanCreateSchemas is the privilege CREATE on the database.
 	CanCreateSchemas bool `json:"create_schemas,omitempty"`
 	// Verifier is the password in PostgreSQL's SCRAM-SHA-256 format, or empty.
@@ -55,4 +63,12 @@ func (r *Role) RemoveDefaultGrants(isSelected func(id uint32) bool) {
 	for i, defaults := range r.DefaultGrants {
 		r.DefaultGrants[i].Grants = slices.DeleteFunc(slices.Clone(defaults.Grants), func(grant Grant) bool { return isSelected(grant.RoleID) })
 	}
+}
+
+// CheckReplication returns SQLSTATE 42501 unless p may use replication slots.
+func (c *Catalog) CheckReplication(p *Principal) error {
+	if role := c.GetObject(p.ID); p.IsSuperuser || role != nil && role.Role.CanReplicate {
+		return nil
+	}
+	return sqlerror.New(pgerrcode.InsufficientPrivilege, "permission denied to use replication slots").WithDetail("Only roles with the REPLICATION attribute may use them.")
 }

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,6 +12,8 @@ import (
 const (
 	// DumpModeSetting names the setting of the sessions that write and load a dump. docs/settings.md lists its effects.
 	DumpModeSetting = "ordex.dump_mode"
+	// RefreshPrefix starts each statement of a script that fills a materialized view.
+	RefreshPrefix = "REFRESH MATERIALIZED VIEW "
 )
 
 // Phase orders the statements that recreate a catalog.
@@ -33,6 +34,8 @@ type ScriptStatement struct {
 type script struct {
 	*Catalog
 	statements []ScriptStatement
+	// isUnreadable marks, by ID, the views that need a materialized view which the script leaves unpopulated.
+	isUnreadable map[uint32]bool
 }
 
 func (s *script) add(phase Phase, format string, arguments ...any) {
@@ -42,7 +45,12 @@ func (s *script) add(phase Phase, format string, arguments ...any) {
 // ListScriptStatements returns, in an order that works, the statements that recreate everything but the tables, their
 // indexes and constraints, and the values of sequences. They never name the built-in administrator.
 func (c *Catalog) ListScriptStatements(includesPasswords bool) ([]ScriptStatement, error) {
-	s := &script{Catalog: c}
+	for _, view := range c.ListViews() {
+		if err := c.checkViewQuery(view); err != nil {
+			return nil, err
+		}
+	}
+	s := &script{Catalog: c, isUnreadable: map[uint32]bool{}}
 	s.addLegacyDefinitions()
 	s.addRoles(includesPasswords)
 	for _, schema := range c.ListObjects(KindSchema) {
@@ -57,14 +65,15 @@ func (c *Catalog) ListScriptStatements(includesPasswords bool) ([]ScriptStatemen
 	for _, sequence := range c.ListSequences() {
 		s.addSequence(sequence)
 	}
-	if err := s.addViews(c.ListObjects(KindView), map[uint32]bool{}); err != nil {
-		return nil, err
-	}
+	s.addViews(c.ListViews(), map[uint32]bool{})
 	for _, table := range c.ListTables() {
 		s.addDefaults(table)
 		s.addChecksWithSideEffects(table)
 		s.addRepeatedKeys(table)
+		s.addColumnOptions(table)
+		s.addReplicaIdentity(table)
 	}
+	s.addPublications()
 	s.addOwners()
 	for _, entry := range c.ListEntries() {
 		s.addProperties(entry)
@@ -134,13 +143,20 @@ func (s *script) addDefaults(table *Table) {
 	}
 }
 
+func (s *script) addColumnOptions(table *Table) {
+	for i := range table.Columns {
+		if column := &table.Columns[i]; column.IsEscrow {
+			s.add(AfterTables, "ALTER TABLE %s ALTER COLUMN %s SET (escrow = true)", FormatName(table), QuoteName(column.Name))
+		}
+	}
+}
+
 // addChecksWithSideEffects adds, without evaluating them, the valid constraints that FormatDefinition omits.
 func (s *script) addChecksWithSideEffects(table *Table) {
 	for _, check := range table.Checks {
-		if !check.IsNotValid && check.mayHaveSideEffect() {
-			check = table.PrepareCheck(check.Name)
+		if !check.IsNotValid && table.mayHaveSideEffect(check) {
 			check.IsNotValid = true
-			s.add(AfterTables, "ALTER TABLE %s ADD CONSTRAINT %s %s", FormatName(table), QuoteName(check.Name), check.FormatConstraint())
+			s.add(AfterTables, "ALTER TABLE %s ADD CONSTRAINT %s %s", FormatName(table), QuoteName(check.Name), table.FormatCheck(check))
 		}
 	}
 }
@@ -155,31 +171,47 @@ func (s *script) addRepeatedKeys(table *Table) {
 }
 
 // addViews adds the views among objects, each after those that it reads.
-func (s *script) addViews(objects []*Object, isAdded map[uint32]bool) error {
+func (s *script) addViews(objects []*Object, isAdded map[uint32]bool) {
 	for _, view := range objects {
-		if view == nil || view.View == nil || isAdded[view.ID] {
+		if view == nil {
+			continue
+		} else if _, isVisited := isAdded[view.ID]; isVisited {
 			continue
 		}
-		isAdded[view.ID] = true
+		isAdded[view.ID] = false
 		var required []*Object
 		for _, dependency := range view.Dependencies {
-			required = append(required, s.GetObject(dependency.ID))
+			required = append(required, GetView(s.GetEntry(dependency.ID)))
 		}
-		query, err := s.FormatViewQuery(view)
-		if err := cmp.Or(err, s.addViews(required, isAdded)); err != nil {
-			return err
-		}
-		names := ListColumnNames(view)
-		for i, name := range names {
-			names[i] = QuoteName(name)
-		}
+		s.addViews(required, isAdded)
 		columnList := ""
-		if len(names) > 0 {
-			columnList = " (" + strings.Join(names, ", ") + ")"
+		if names := ListColumnNames(view); len(names) > 0 {
+			columnList = " (" + formatNames(names) + ")"
 		}
-		s.add(AfterTables, "CREATE VIEW %s%s AS %s", FormatName(view), columnList, query)
+		query := printer{catalog: s.Catalog, view: view.View, dependencies: view.Dependencies, isCreated: isAdded}.format(view.View.Query)
+		s.isUnreadable[view.ID] = slices.ContainsFunc(view.Dependencies, func(dependency Dependency) bool {
+			return s.isUnreadable[dependency.ID] && view.View.Query.HasReference(PartRelation, dependency.ID)
+		})
+		if table, isMaterialized := s.GetEntry(view.ID).(*Table); isMaterialized {
+			s.addMaterializedView(table, columnList, query)
+		} else {
+			s.add(AfterTables, "CREATE VIEW %s%s AS %s", FormatName(view), columnList, query)
+		}
+		isAdded[view.ID] = true
 	}
-	return nil
+}
+
+// addMaterializedView also adds a REFRESH, if that can succeed. The dump moves it behind all else that the query may need.
+func (s *script) addMaterializedView(table *Table, columnList, query string) {
+	s.add(AfterTables, "CREATE MATERIALIZED VIEW %s%s%s AS %s WITH NO DATA", FormatName(table), columnList, table.GetPrimaryIndex().formatOptions(), query)
+	for _, index := range table.ListVisibleIndexes() {
+		s.add(AfterTables, "%s", table.FormatIndex(index))
+	}
+	if !table.Materialized.IsPopulated {
+		s.isUnreadable[table.ID] = true
+	} else if !s.isUnreadable[table.ID] {
+		s.add(AfterTables, "%s%s", RefreshPrefix, FormatName(table))
+	}
 }
 
 func formatTarget(entry Entry) string {
@@ -215,7 +247,7 @@ func (s *script) addProperties(entry Entry) {
 	} else if entry.GetKey() == KindSchema.getKey(PublicSchemaName) {
 		s.add(AfterTables, "REVOKE ALL ON %s FROM PUBLIC", target)
 	}
-	s.addGrants("", strings.TrimPrefix(target, "VIEW "), properties.Grants)
+	s.addGrants("", strings.TrimPrefix(strings.TrimPrefix(target, "MATERIALIZED "), "VIEW "), properties.Grants)
 	s.addComment(target, properties.Comment)
 	for _, column := range GetColumns(entry) {
 		s.addComment("COLUMN "+FormatName(entry)+"."+QuoteName(column.Name), column.Comment)

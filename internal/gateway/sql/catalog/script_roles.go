@@ -30,6 +30,9 @@ func (s *script) addRoles(includesPasswords bool) {
 		if object.Role.IsSuperuser {
 			options += " SUPERUSER"
 		}
+		if object.Role.CanReplicate {
+			options += " REPLICATION"
+		}
 		if object.Role.Verifier != "" && includesPasswords {
 			options += " PASSWORD " + types.QuoteText(object.Role.Verifier)
 		}

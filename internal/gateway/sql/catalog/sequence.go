@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 
+	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/data/types"
 )
 
@@ -42,7 +43,7 @@ type ColumnSequence struct {
 
 // GetCounterName returns the name of the sequence's counter in meta.
 func (s *Sequence) GetCounterName() string {
-	return "sequence/" + strconv.FormatUint(uint64(s.CounterID), 10)
+	return metapb.SequenceCounterPrefix + strconv.FormatUint(uint64(s.CounterID), 10)
 }
 
 // GetType returns the type of the values.
@@ -136,8 +137,11 @@ func (c *Catalog) ListSequences() []*Object {
 	return sequences
 }
 
-// hasSequenceOptions reports whether the sequence of column needs objectReferenceFormatVersion.
-func hasSequenceOptions(column Column) bool {
-	s := column.Sequence
-	return column.SequenceObject.IsSerial || s.Origin > 0 || s.SkipsFirst || s.Increment < 0 || s.Min != nil || s.Max != nil || s.Cycles
+func newNextValueCall(sequence *Object) Definition {
+	return Definition{Parts: []Part{{Text: "nextval("}, {Kind: PartSequence, ID: sequence.ID}, {Text: "::regclass)"}}}
+}
+
+// SetNextValueDefault makes the column's default the next value of sequence.
+func (c *Column) SetNextValueDefault(sequence *Object) {
+	c.Default, c.DefaultDependencies = newNextValueCall(sequence), []Dependency{{ID: sequence.ID, Name: FormatName(sequence)}}
 }

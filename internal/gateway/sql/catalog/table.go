@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/types"
 )
@@ -14,6 +17,8 @@ type Table struct {
 	Version uint64 `json:"-"`
 	// OldestWritableVersion is the oldest version whose writers may still commit, or 0 for Version.
 	OldestWritableVersion uint64 `json:"-"`
+	// IsUnverified means that the indexes may differ from the rows, until a recovery has finished.
+	IsUnverified bool `json:"-"`
 	// Name is without the schema. GetKey gives the name by which a Catalog finds the table.
 	Name string `json:"name"`
 	Properties
@@ -25,11 +30,18 @@ type Table struct {
 	Indexes     []*Index     `json:"indexes"`
 	Checks      []Check      `json:"checks,omitempty"`
 	ForeignKeys []ForeignKey `json:"foreign_keys,omitempty"`
+	// Materialized is nil unless the table is a materialized view.
+	Materialized *MaterializedView `json:"materialized,omitempty"`
 	// Statistics is nil until ANALYZE has run.
 	Statistics *Statistics `json:"statistics,omitempty"`
-	// functionVariants and constraintNames are set by BuildLayouts.
-	functionVariants FunctionVariants
-	constraintNames  []string
+	// ReplicaIdentity and CopiedIndexID need cluster version 4.
+	ReplicaIdentity ReplicaIdentity `json:"replica_identity,omitempty"`
+	// CopiedIndexID is the previous primary index, if the commit that replaced it has only rewritten its rows.
+	CopiedIndexID uint32 `json:"copied_index,omitempty"`
+	// oldRowPositions is set by BuildLayouts.
+	oldRowPositions []int
+	// constraintNames is set by BuildLayouts.
+	constraintNames []string
 }
 
 // Identity says whether a column takes its default from a counter.
@@ -58,16 +70,19 @@ type Column struct {
 	NotNullName string `json:"not_null_name,omitempty"`
 	// Collation is "C" or "POSIX", under which only ASCII characters are letters, or empty for the default.
 	Collation string `json:"collation,omitempty"`
-	// Default is the SQL text of the DEFAULT expression, or empty.
-	Default             string       `json:"default,omitempty"`
+	// Default is zero for a column without a DEFAULT expression.
+	Default             Definition   `json:"default,omitzero"`
 	DefaultDependencies []Dependency `json:"default_dependencies,omitempty"`
-	IsDefaultRevised    bool         `json:"default_revised,omitempty"`
+	// DefaultHasCurrentVariant is set only in the text format.
+	DefaultHasCurrentVariant bool `json:"default_revised,omitempty"`
 	// Missing is the value in rows that were written before ALTER TABLE added the column.
 	Missing  types.Datum `json:"-"`
 	Identity Identity    `json:"identity,omitempty"`
 	// Sequence generates the values of a column whose Identity is not IdentityNone.
 	Sequence       Sequence       `json:"sequence,omitzero"`
 	SequenceObject ColumnSequence `json:"sequence_object,omitzero"`
+	// IsEscrow lets increments of the column run concurrently. From cluster version 4 on.
+	IsEscrow bool `json:"escrow,omitempty"`
 	// Hidden marks the key column of a table that was declared without a primary key, and a dropped
 	// column. SQL cannot name it, and * omits it.
 	Hidden    bool   `json:"hidden,omitempty"`
@@ -85,12 +100,10 @@ func (t *Table) FindNotNullColumn(constraintName string) *Column {
 
 // Check is a CHECK constraint.
 type Check struct {
-	Name string `json:"name"`
-	// Expression is SQL text over the columns of the table.
-	Expression   string       `json:"expression"`
-	Dependencies []Dependency `json:"dependencies,omitempty"`
-	// IsRevised is not set in a legacy definition.
-	IsRevised bool `json:"revised,omitempty"`
+	Name       string     `json:"name"`
+	Expression Definition `json:"expression"`
+	// HasCurrentVariant is set only in the text format.
+	HasCurrentVariant bool `json:"revised,omitempty"`
 	// IsNotValid reports that the rows which predate the constraint were not checked.
 	IsNotValid bool   `json:"not_valid,omitempty"`
 	Comment    string `json:"comment,omitempty"`
@@ -126,6 +139,12 @@ type Index struct {
 	ID     uint32 `json:"id"`
 	Name   string `json:"name"`
 	Unique bool   `json:"unique,omitempty"`
+	// HasEqualNulls is NULLS NOT DISTINCT, from cluster version 4 on.
+	HasEqualNulls bool `json:"equal_nulls,omitempty"`
+	// IsInverted marks a GIN index, whose KeyColumns are the sources of its terms. From cluster version 4 on.
+	IsInverted bool `json:"inverted,omitempty"`
+	// TermInputColumns is derived for such an index: the result of Layout.ListInputColumns.
+	TermInputColumns []int `json:"-"`
 	// IsConstraint marks an index that a PRIMARY KEY or UNIQUE constraint declared.
 	IsConstraint bool       `json:"is_constraint,omitempty"`
 	State        IndexState `json:"state,omitempty"`
@@ -142,8 +161,12 @@ type Index struct {
 	// BucketCount is the number of hash buckets of the first key column, or 0.
 	BucketCount int    `json:"bucket_count,omitempty"`
 	Comment     string `json:"comment,omitempty"`
+	// EvenSplit is the option split_count, from cluster version 4 on. An erasure keeps its bounds, which come from no row.
+	EvenSplit EvenSplit `json:"even_split,omitzero"`
 	// ConstraintComment is nil if the constraint's comment equals Comment, as it always does below cluster version 3.
 	ConstraintComment *string `json:"constraint_comment,omitempty"`
+	// IsReplicaIdentity marks the index of REPLICA IDENTITY USING INDEX.
+	IsReplicaIdentity bool `json:"replica_identity,omitempty"`
 	// Layout is derived from the other fields when the descriptor is decoded.
 	Layout *encoding.IndexLayout `json:"-"`
 }
@@ -166,6 +189,8 @@ type KeyColumn struct {
 	Descending bool             `json:"descending,omitempty"`
 	NullsFirst bool             `json:"nulls_first,omitempty"`
 	Expression *IndexExpression `json:"expression,omitempty"`
+	// HasPathOperators selects PathOperatorClass in an inverted index.
+	HasPathOperators bool `json:"path_operators,omitempty"`
 }
 
 // GetPrimaryIndex returns the index that holds the rows.
@@ -219,6 +244,9 @@ func (t *Table) GetColumnNumber(position int) int {
 // Clone returns a copy of t whose columns, indexes and constraints the caller may change.
 func (t *Table) Clone() *Table {
 	clone := *t
+	if t.Materialized != nil {
+		clone.Materialized = new(*t.Materialized)
+	}
 	clone.Columns = slices.Clone(t.Columns)
 	clone.Checks = slices.Clone(t.Checks)
 	clone.ForeignKeys = slices.Clone(t.ForeignKeys)
@@ -227,6 +255,14 @@ func (t *Table) Clone() *Table {
 		clone.Indexes[i] = index.Clone()
 	}
 	return &clone
+}
+
+// CheckVerified refuses the use of the rows of an unverified table.
+func (t *Table) CheckVerified() error {
+	if t.IsUnverified {
+		return sqlerror.Newf(pgerrcode.ObjectNotInPrerequisiteState, `table "%s" is unavailable until 'ordex admin recover' has finished`, t.Name)
+	}
+	return nil
 }
 
 // ListKeyPositions returns the table positions of the declared key columns, in key order.

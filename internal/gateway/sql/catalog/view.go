@@ -2,24 +2,17 @@ package catalog
 
 import (
 	"slices"
-	"strings"
-
-	pg "github.com/pganalyze/pg_query_go/v6"
-
-	"ordex.invalid/ordex.git/internal/data/types"
-	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
-	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
-// View is a stored query. Its text never changes: the planner binds it to the relations and columns that the object's
-// Dependencies record, whatever their names are now, and without the columns that were added since.
+// View is a stored query. It reads the relations and columns that the object's Dependencies record,
+// whatever their names are now, and without the columns that were added since.
 type View struct {
-	// Query qualifies each relation by its schema.
-	Query      string   `json:"query"`
+	Query Definition `json:"query"`
+	// SearchPath resolves the literals of type regclass that named no relation at the definition.
 	SearchPath []string `json:"search_path,omitempty"`
 	Columns    []Column `json:"columns"`
-	// IsRevised is not set in a legacy definition.
-	IsRevised bool `json:"revised,omitempty"`
+	// HasCurrentVariant is set only in the text format.
+	HasCurrentVariant bool `json:"revised,omitempty"`
 }
 
 // GetColumns returns the columns of a table or a view.
@@ -61,31 +54,9 @@ func (c *Catalog) FormatVisibleName(entry Entry, name string) string {
 	return FormatQualifiedName(schema, name)
 }
 
-// FormatNextValueCall returns the default of a serial column. sequenceName is SQL.
-func FormatNextValueCall(sequenceName string) string {
-	return "nextval(" + types.QuoteText(sequenceName) + "::regclass)"
-}
-
-// FormatDefault returns the DEFAULT expression of column with current names, or "".
-func (c *Catalog) FormatDefault(column *Column) string {
-	if column.SequenceObject.IsSerial {
-		sequence := c.GetObject(column.GetSequenceID())
-		return FormatNextValueCall(c.FormatVisibleName(sequence, sequence.Name))
-	}
-	if literal, isCast := strings.CutSuffix(column.Default, "'::"+column.Type.String()); isCast && column.TypeID != 0 {
-		return literal + "'::" + c.FormatType(column.Type)
-	}
-	stored := textUpdater.UpdateDefault(column)
-	if len(column.DefaultDependencies) == 0 {
-		return stored
-	}
-	root, _ := parser.ParseExpression(stored) // The text was formatted from a syntax tree.
-	syntaxtree.Walk(root, func(node *pg.Node) bool {
-		c.updateNameLiterals(node, column.DefaultDependencies, c.SearchPath)
-		return true
-	})
-	if text, err := parser.FormatExpression(root); err == nil {
-		return text
-	}
-	return stored
+// WithViewSearchPath returns the same version with the search path of view.
+func (c *Catalog) WithViewSearchPath(view *View) *Catalog {
+	result := *c
+	result.SearchPath = view.SearchPath
+	return &result
 }

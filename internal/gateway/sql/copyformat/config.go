@@ -21,6 +21,8 @@ import (
 type Column struct {
 	Name string
 	Type types.Type
+	// NotNull lets an import skip a row of empty fields.
+	NotNull bool
 }
 
 // Option is one entry of the option list, as the parser reports it.
@@ -41,7 +43,7 @@ const (
 
 	// endMarker on a line of its own ends data in the text format.
 	endMarker = `\.`
-	// ByteOrderMark is skipped at the start of text and CSV input.
+	// ByteOrderMark is skipped at the start of input, unless it may be data.
 	ByteOrderMark = "\ufeff"
 	// binarySignature starts the binary format. Flags and the length of an extension follow it.
 	binarySignature = "PGCOPY\n\xff\r\n\x00"
@@ -57,8 +59,8 @@ type columnConfig struct {
 
 // Config is a validated description of one COPY.
 type Config struct {
-	// KeepsByteOrderMark makes a U+FEFF at the start of the input a part of the first value.
-	KeepsByteOrderMark       bool
+	// IsInDump reports that the input is a section of a dump, which has no byte order mark.
+	IsInDump                 bool
 	tableName                string
 	columns                  []columnConfig
 	format                   string
@@ -115,6 +117,12 @@ func NewConfig(tableName string, columns []Column, options []Option, isInput boo
 func (c *Config) IsBinary() bool { return c.format == formatBinary }
 
 func (c *Config) isCSV() bool { return c.format == formatCSV }
+
+// mayStartWithMarkAsData reports whether COPY TO can have written U+FEFF at the start of the input. It quotes such a value
+// in CSV, but the text format has no escape that all clients decode.
+func (c *Config) mayStartWithMarkAsData() bool {
+	return !c.isCSV() && !c.hasHeader && len(c.columns) > 0 && c.columns[0].Type.GetPhysicalType().IsText()
+}
 
 func (c *Config) getWireFormat() types.Format {
 	if c.IsBinary() {

@@ -62,8 +62,8 @@ func isSeparatorLine(line []byte) bool {
 	return len(line) == len("sep=;") && bytes.HasPrefix(line, []byte("sep="))
 }
 
-// checkStrayHeader refuses a CSV row of column names near the start, which text columns would accept.
-func (r *Reader) checkStrayHeader() error {
+// checkUnexpectedHeader refuses a CSV row of column names near the start, which text columns would accept.
+func (r *Reader) checkUnexpectedHeader() error {
 	const maxLineNumber = 5
 	if r.lineNumber > maxLineNumber || !r.config.isCSV() || len(r.fields) < 2 ||
 		!slices.EqualFunc(r.fields, r.config.columns, func(field field, column columnConfig) bool {

@@ -51,7 +51,7 @@ func (in *input) fill(length int) (bool, error) {
 	}
 	for len(in.unread) < length && in.err == nil {
 		if cap(in.unread)-len(in.unread) < readSize/4 {
-			if err := in.makeRoom(); err != nil {
+			if err := in.reserveCapacity(); err != nil {
 				return false, err
 			}
 		}
@@ -66,8 +66,8 @@ func (in *input) fill(length int) (bool, error) {
 	return false, in.err
 }
 
-// makeRoom moves unread to the start of a buffer that has readSize free bytes.
-func (in *input) makeRoom() error {
+// reserveCapacity moves unread to the start of a buffer that has readSize free bytes.
+func (in *input) reserveCapacity() error {
 	if neededBytes := len(in.unread) + readSize; neededBytes > cap(in.buffer) && in.reserveMemory != nil {
 		if err := in.reserveMemory(RowCopyCount * neededBytes); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 )
 
 // readLine consumes one row of the text or CSV format and returns it without its line ending.
@@ -29,10 +30,15 @@ func (r *Reader) readLine() (line []byte, err error) {
 		return nil, r.input.checkEnd()
 	}
 	// With one column, an empty line is a row.
-	if length == 0 && len(r.config.columns) > 1 {
+	if length == 0 && len(r.config.columns) > 1 && !r.isImport {
 		return nil, r.skipTrailingEmptyLines()
 	}
 	return line, r.input.checkRowLength(length)
+}
+
+// isEmptyRow reports whether line has only delimiters, spaces and tabs.
+func (c *Config) isEmptyRow(line []byte) bool {
+	return !slices.ContainsFunc(line, func(character byte) bool { return character != c.delimiter && character != ' ' && character != '\t' })
 }
 
 // skipTrailingEmptyLines follows an empty line. It returns io.EOF if no row comes after it.
@@ -125,7 +131,8 @@ func (r *Reader) checkLineEnding(offset int) (int, error) {
 			ending = "\r\n"
 		}
 	}
-	if r.lineEnding == "" {
+	// A lone carriage return among other endings may be part of a value.
+	if r.lineEnding == "" || r.isImport && r.lineEnding != "\r" && ending != "\r" {
 		r.lineEnding = ending
 	}
 	if ending != r.lineEnding {

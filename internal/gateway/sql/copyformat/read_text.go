@@ -11,29 +11,34 @@ import (
 )
 
 // readTextStart consumes a byte order mark and the header line.
-func (r *Reader) readTextStart() error {
+func (r *Reader) readTextStart() (header []byte, err error) {
 	if _, err := r.input.require(len(binarySignature)); err != nil {
-		return err
+		return nil, err
 	}
 	if err := checkFileSignature(r.input.unread); err != nil {
-		return err
+		return nil, err
 	}
-	if !r.config.KeepsByteOrderMark {
-		r.input.unread = bytes.TrimPrefix(r.input.unread, []byte(ByteOrderMark))
+	if rest, hasMark := bytes.CutPrefix(r.input.unread, []byte(ByteOrderMark)); !r.config.mayStartWithMarkAsData() {
+		r.input.unread = rest
+	} else if hasMark && !r.config.IsInDump {
+		return nil, sqlerror.Newf(pgerrcode.BadCopyFileFormat, `the data starts with U+FEFF, which may be a byte order mark or a character of column "%s"`, r.config.columns[0].Name).
+			WithHint("Save the file without a byte order mark, or give it a header line. To load the character, put a backslash before it.")
 	}
 	if !r.config.hasHeader {
-		return nil
+		return nil, nil
 	}
-	if r.acceptsAnyFieldCount {
-		// A Splitter has not decoded the line.
-		_, err := r.readLine()
-		return err
+	line, err := r.readLine()
+	// A Splitter does not know the delimiter yet.
+	for err == nil && r.isImport && len(bytes.Trim(line, " "+HeaderDelimiters)) == 0 {
+		line, err = r.readLine()
 	}
-	line, err := r.readTextFields()
-	if err != nil {
-		return err
+	if err != nil || r.acceptsAnyFieldCount {
+		return line, err
 	}
-	return r.checkHeader(line)
+	if err := r.splitFields(line); err != nil {
+		return nil, err
+	}
+	return line, r.checkHeader(line)
 }
 
 // readTextFields splits the next line into fields, and returns the line.
@@ -42,13 +47,17 @@ func (r *Reader) readTextFields() (line []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
+	return line, r.splitFields(line)
+}
+
+func (r *Reader) splitFields(line []byte) (err error) {
 	config := r.config
 	if config.characterSet != nil && bytes.ContainsRune(line, utf8.RuneError) {
-		return nil, sqlerror.Newf(pgerrcode.UntranslatableCharacter, "the line has a byte that is not defined in encoding %s", config.characterSet)
+		return sqlerror.Newf(pgerrcode.UntranslatableCharacter, "the line has a byte that is not defined in encoding %s", config.characterSet)
 	}
 	r.fields, r.scratch = r.fields[:0], r.scratch[:0]
 	if len(line) == 0 && len(config.columns) == 0 {
-		return line, nil
+		return nil
 	}
 	special := config.getSpecialCharacter()
 	isPlainLine := bytes.IndexByte(line, special) < 0
@@ -62,7 +71,7 @@ func (r *Reader) readTextFields() (line []byte, err error) {
 		if !isPlainLine && bytes.IndexByte(data, special) >= 0 {
 			data, end, err = r.unescapeField(rest)
 			if err != nil {
-				return nil, err
+				return err
 			}
 		}
 		isNull := string(rest[:end]) == config.null
@@ -75,7 +84,7 @@ func (r *Reader) readTextFields() (line []byte, err error) {
 		}
 		rest = rest[end+1:]
 	}
-	return line, nil
+	return nil
 }
 
 // unescapeField decodes the field at the start of text into scratch. end is the offset of its delimiter.

@@ -29,9 +29,11 @@ type Reader struct {
 	isStarted   bool
 	// acceptsAnyFieldCount is set for a Splitter, which does not know the columns.
 	acceptsAnyFieldCount bool
+	// isImport accepts a mix of LF and CRLF, and skips empty rows that cannot be data.
+	isImport bool
 	// sourceName starts the context of an error.
 	sourceName string
-	// lineEnding is that of the first line, which all lines must share.
+	// lineEnding is that of the first line, which all lines must share. In an import it is that of the last line.
 	lineEnding string
 	// lineNumber is the line on which the current row starts, and extraLineCount the number of line
 	// breaks inside its values.
@@ -62,10 +64,10 @@ func (r *Reader) SetMemoryHook(reserve func(totalBytes int) error) { r.input.res
 // GetReservedBytes returns the last size that the memory hook has accepted.
 func (r *Reader) GetReservedBytes() int { return r.input.reservedBytes }
 
-// SetFilePosition declares that the source is the part of a file after its first lineOffset lines. Only
+// SetFilePosition declares that the source is the part of an imported file after its first lineOffset lines. Only
 // the first part of a text or CSV file has a header. A part of a binary file starts with BinaryHeader.
 func (r *Reader) SetFilePosition(fileName string, lineOffset int64) {
-	r.sourceName, r.lineNumber = fileName, lineOffset
+	r.sourceName, r.lineNumber, r.isImport = fileName, lineOffset, true
 	r.isStarted = lineOffset > 0 && !r.config.IsBinary()
 }
 
@@ -93,9 +95,9 @@ func (r *Reader) ReadRow(row []types.Datum) error {
 	return nil
 }
 
-func (r *Reader) readStart() error {
+func (r *Reader) readStart() (header []byte, err error) {
 	if r.config.IsBinary() {
-		return r.readBinaryHeader()
+		return nil, r.readBinaryHeader()
 	}
 	return r.readTextStart()
 }
@@ -104,7 +106,7 @@ func (r *Reader) readStart() error {
 func (r *Reader) readFields() error {
 	if !r.isStarted {
 		r.isStarted = true
-		if err := r.readStart(); err != nil {
+		if _, err := r.readStart(); err != nil {
 			return err
 		}
 	}
@@ -113,13 +115,37 @@ func (r *Reader) readFields() error {
 		return err
 	}
 	line, err := r.readTextFields()
+	for err == nil && r.isImport && r.isInvalidEmptyRow(line) {
+		line, err = r.readTextFields()
+	}
 	if err != nil {
 		return err
 	}
 	if len(r.fields) != len(r.parsers) {
 		return r.explainFieldCount(line)
 	}
-	return r.checkStrayHeader()
+	return r.checkUnexpectedHeader()
+}
+
+// isInvalidEmptyRow reports whether line, whose fields have been split, is empty and cannot be a row of the columns.
+func (r *Reader) isInvalidEmptyRow(line []byte) bool {
+	if !r.config.isEmptyRow(line) {
+		return false
+	}
+	if len(r.fields) != len(r.parsers) {
+		return true
+	}
+	for index, field := range r.fields {
+		isInvalid := r.config.columns[index].NotNull
+		if !field.isNull {
+			_, err := r.parsers[index](field.data, &r.environment)
+			isInvalid = err != nil
+		}
+		if isInvalid {
+			return true
+		}
+	}
+	return false
 }
 
 // GetLineNumber returns the line on which the last row starts.

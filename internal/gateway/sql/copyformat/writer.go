@@ -90,11 +90,10 @@ func (w *Writer) AppendTrailer(buffer []byte) []byte {
 // escapeValue quotes or escapes the value at buffer[start:] if it needs that.
 func (w *Writer) escapeValue(buffer []byte, start, columnIndex int, forceQuote bool) []byte {
 	config, value := w.config, buffer[start:]
-	// A reader would drop a byte order mark at the start of the data, which is any row if a tool loads the output in parts.
-	// Other columns get no escape: some clients do not decode that of the text format, since PostgreSQL never sends it.
-	hasMark := columnIndex == 0 && bytes.HasPrefix(value, []byte(ByteOrderMark))
-	isAmbiguous := config.isCSV() && (string(value) == config.null || string(value) == endMarker && len(config.columns) == 1)
-	if !forceQuote && !hasMark && !isAmbiguous && !w.hasSpecial(value) {
+	// A reader of CSV drops a byte order mark at the start of the data, which is any row if a tool loads the output in parts.
+	isAmbiguous := config.isCSV() && (string(value) == config.null || string(value) == endMarker && len(config.columns) == 1 ||
+		columnIndex == 0 && bytes.HasPrefix(value, []byte(ByteOrderMark)))
+	if !forceQuote && !isAmbiguous && !w.hasSpecial(value) {
 		return buffer
 	}
 	w.scratch, buffer = append(w.scratch[:0], value...), buffer[:start]
@@ -108,8 +107,8 @@ func (w *Writer) escapeValue(buffer []byte, start, columnIndex int, forceQuote b
 		}
 		return append(buffer, config.quote)
 	}
-	for index, character := range w.scratch {
-		if w.isSpecial[character] || hasMark && index == 0 {
+	for _, character := range w.scratch {
+		if w.isSpecial[character] {
 			buffer = append(buffer, '\\')
 			if letterIndex := strings.IndexByte(controlCharacters, character); letterIndex >= 0 {
 				character = controlLetters[letterIndex]

@@ -6,7 +6,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
-	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
@@ -41,13 +40,16 @@ func (t *Transaction) listAddedNames(change *metapb.CatalogChange) []string {
 	return listAddedNames(change, append(known, slices.DeleteFunc(t.schema.ListEntries(), func(entry catalog.Entry) bool { return t.hasChangedEntry(entry.GetID()) })...))
 }
 
+// GuardAddedNames makes meta refuse change if another entry has one of its names that no entry of known has.
+func GuardAddedNames(change *metapb.CatalogChange, known []catalog.Entry) {
+	guardNames(change, listAddedNames(change, known))
+}
+
 // guardNames makes meta refuse change if another entry has one of addedNames.
-func (m *Manager) guardNames(change *metapb.CatalogChange, addedNames []string) {
-	if m.client.Node.GetClusterVersion() >= version.Integrity {
-		change.AddedNames = addedNames
-	}
+func guardNames(change *metapb.CatalogChange, addedNames []string) {
+	change.AddedNames = addedNames
 	// The size limit of a backup leaves no room for the names, and its restore must still fit into one commit.
-	if proto.Size(change) > maxRestoredBytes {
+	if proto.Size(change) > MaxRestoredBytes {
 		change.AddedNames = nil
 		for _, stored := range change.Tables {
 			if stored.Table != nil {

@@ -4,6 +4,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
 // alterPass orders the subcommands of an ALTER TABLE as PostgreSQL does. Within a pass they run in textual order.
@@ -52,7 +53,7 @@ func (s *statement) runAlterPasses(original *catalog.Table, commands []*pg.Node)
 			constraint := command.Def.GetConstraint()
 			// It follows the constraints of new columns.
 			schedule.add(passSetNotNull, func(*catalog.Table) error {
-				s.scheduleConstraints(&schedule, tableConstraint{constraint, listNames(constraint.Keys)})
+				s.scheduleConstraints(&schedule, tableConstraint{constraint, syntaxtree.ListNames(constraint.Keys)})
 				return nil
 			})
 		case pg.AlterTableType_AT_DropConstraint:
@@ -63,7 +64,7 @@ func (s *statement) runAlterPasses(original *catalog.Table, commands []*pg.Node)
 				return s.runAlterCommand(table, command)
 			})
 		case pg.AlterTableType_AT_SetIdentity:
-			schedule.add(passOther, s.lockIdentityTable)
+			schedule.add(passOther, func(table *catalog.Table) error { return s.lockIdentity(table, command.Name) })
 			fallthrough
 		default:
 			schedule.add(getAlterPass(original, command), func(table *catalog.Table) error { return s.runAlterCommand(table, command) })
@@ -76,7 +77,7 @@ func (s *statement) runAlterPasses(original *catalog.Table, commands []*pg.Node)
 		for _, step := range schedule[pass] {
 			table, isFound := s.schema.GetEntry(original.ID).(*catalog.Table)
 			if !isFound {
-				return newConcurrentChangeError(original)
+				return NewConcurrentChangeError(original)
 			}
 			if err := step(table); err != nil {
 				return err

@@ -15,20 +15,24 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
 func (s *statement) alterTable(node *pg.AlterTableStmt) error {
 	if command := node.Cmds[0].GetAlterTableCmd(); command.Subtype == pg.AlterTableType_AT_ChangeOwner && len(node.Cmds) == 1 {
-		return s.changeOwner(node.Objtype, wrapName(node.Relation, nil), command.Newowner, node.MissingOk)
+		return s.getRoles().ChangeOwner(node.Objtype, wrapName(node.Relation, nil), command.Newowner, node.MissingOk)
 	}
 	if node.Objtype != pg.ObjectType_OBJECT_TABLE {
-		return sqlerror.NewUnsupported("ALTER " + formatEnumName(node.Objtype.String(), "OBJECT_"))
+		return sqlerror.NewUnsupported("ALTER " + syntaxtree.FormatEnumName(node.Objtype.String(), "OBJECT_"))
 	}
 	action := node.Cmds[0].GetAlterTableCmd().Subtype
-	s.isAlone = s.isAlone && len(node.Cmds) == 1 && (action == pg.AlterTableType_AT_AddConstraint || action == pg.AlterTableType_AT_SetNotNull)
+	s.isOnlyStatement = s.isOnlyStatement && len(node.Cmds) == 1 && (action == pg.AlterTableType_AT_AddConstraint || action == pg.AlterTableType_AT_SetNotNull)
 	table, err := s.resolveTable(node.Relation)
 	if err != nil {
 		return s.skipIfUndefined(err, node.MissingOk)
+	}
+	if err := table.CheckNotMaterialized("alter"); err != nil {
+		return err
 	}
 	return s.runAlterPasses(table, node.Cmds)
 }
@@ -42,6 +46,10 @@ func (s *statement) runAlterCommand(table *catalog.Table, command *pg.AlterTable
 		return s.changeDefault(table, command.Name, command.Def)
 	case pg.AlterTableType_AT_AddIdentity, pg.AlterTableType_AT_SetIdentity, pg.AlterTableType_AT_DropIdentity:
 		err = s.alterIdentity(next, command)
+	case pg.AlterTableType_AT_SetOptions, pg.AlterTableType_AT_ResetOptions:
+		err = s.changeColumnOptions(next, command)
+	case pg.AlterTableType_AT_ReplicaIdentity:
+		err = s.changeReplicaIdentity(next, command.Def.GetReplicaIdentityStmt())
 	case pg.AlterTableType_AT_DropConstraint:
 		if dropsPrimaryKey(table, command) {
 			return cmp.Or(s.dropPrimaryKey(table), s.dropGroupingViews(table, command), s.dropDependents(before, command.Behavior))
@@ -82,7 +90,7 @@ func (s *statement) addColumnToRows(table *catalog.Table, node *pg.ColumnDef, is
 	if column.Identity != catalog.IdentityNone {
 		return nil, sqlerror.NewUnsupported("ADD COLUMN with an identity or a serial type")
 	}
-	if column.Default != "" {
+	if !column.Default.IsZero() {
 		column.Missing, err = s.evaluateDefault(column)
 		if err := cmp.Or(err, checkMissingBytes(next)); err != nil {
 			return nil, err
@@ -91,7 +99,7 @@ func (s *statement) addColumnToRows(table *catalog.Table, node *pg.ColumnDef, is
 	if s.replaceTable(table, next, false); column.NotNull && column.Missing.IsNull() {
 		err = s.validateRows(next)
 	}
-	return constraints, err
+	return s.mergeRepeatedKeys(constraints), err
 }
 
 // checkMissingBytes bounds what the added columns of table add to each older row, so that a dump can hold that row
@@ -161,11 +169,19 @@ func (s *statement) changeNotNull(table *catalog.Table, name string, isNotNull b
 	}
 	next := table.Clone()
 	column := &next.Columns[positions[0]]
-	if !isNotNull && (column.Identity != catalog.IdentityNone || slices.Contains(table.GetPrimaryIndex().ListKeyPositions(), positions[0])) {
+	isIdentity := column.Identity != catalog.IdentityNone && !column.SequenceObject.IsSerial
+	if !isNotNull && (isIdentity || slices.Contains(table.GetPrimaryIndex().ListKeyPositions(), positions[0])) {
 		return sqlerror.Newf(pgerrcode.InvalidTableDefinition, `column "%s" is in a primary key or is an identity column`, name)
 	}
+	if index := table.FindReplicaIdentityIndex(); !isNotNull && index != nil && slices.Contains(index.ListKeyPositions(), positions[0]) {
+		return sqlerror.Newf(pgerrcode.InvalidTableDefinition, `column "%s" is in index used as replica identity`, name)
+	}
+	if !isNotNull && column.SequenceObject.IsSerial && !s.manager.storesBoundDefinitions() {
+		// A gateway of cluster version 3 would dump the column as NOT NULL.
+		return NewUpgradeRequiredError("DROP NOT NULL on a serial column")
+	}
 	needsScan := isNotNull && !column.NotNull && !hasNotNullCheck(table, name)
-	if needsScan && s.isAlone {
+	if needsScan && s.isOnlyStatement {
 		return s.setNotNullOnline(table, positions[0])
 	}
 	if column.NotNull = isNotNull; !isNotNull {
@@ -194,7 +210,7 @@ func (s *statement) changeDefault(table *catalog.Table, name string, node *pg.No
 	}
 	next := table.Clone()
 	column := &next.Columns[positions[0]]
-	column.Default, column.DefaultDependencies = "", nil
+	column.Default, column.DefaultDependencies = catalog.Definition{}, nil
 	if node != nil {
 		err = s.setDefault(table, column, node)
 	}
@@ -217,7 +233,7 @@ func (s *statement) addConstraintToRows(table *catalog.Table, constraint tableCo
 		return s.addPrimaryKeyToRows(table, constraint)
 	case constraint.Contype == pg.ConstrType_CONSTR_FOREIGN:
 		return s.addForeignKey(table.GetKey(), constraint)
-	case s.isAlone && !constraint.SkipValidation:
+	case s.isOnlyStatement && !constraint.SkipValidation:
 		return s.addCheckOnline(table, constraint.Constraint)
 	}
 	next := table.Clone()

@@ -1,10 +1,18 @@
 package ddl
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"time"
 
+	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/statistics"
 )
@@ -28,14 +36,15 @@ func (s *statement) analyzeTables(node *pg.VacuumStmt) error {
 		return nil
 	}
 	for _, table := range tables {
-		if err := s.analyzeTable(table); err != nil {
+		if err := s.analyzeTable(table, len(node.Rels) > 0); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *statement) analyzeTable(table *catalog.Table) error {
+// analyzeTable restarts the statement after a concurrent drop or rename only if isNamed. An ANALYZE of all tables could otherwise starve.
+func (s *statement) analyzeTable(table *catalog.Table, isNamed bool) error {
 	if s.isUnstaged(table.GetPrimaryIndex()) {
 		return nil
 	}
@@ -43,15 +52,59 @@ func (s *statement) analyzeTable(table *catalog.Table) error {
 	if err != nil {
 		return err
 	}
-	if s.isAlone {
-		defer s.host.ReleaseAwaitedLocks()
-		return s.editUnlockedTable(table, tableEdit{isFirstStep: true, keepsWriters: true, apply: func(_ *catalog.Catalog, current *catalog.Table) error {
+	if s.isOnlyStatement {
+		err := s.editUnlockedTable(table, tableEdit{isFirstStep: isNamed, keepsWriters: true, apply: func(_ *catalog.Catalog, current *catalog.Table) error {
 			current.Statistics = collected
 			return nil
 		}})
+		if !isNamed && sqlerror.HasCode(err, pgerrcode.SerializationFailure) {
+			return nil // The table has been dropped.
+		}
+		return err
 	}
 	next := table.Clone()
 	next.Statistics = collected
 	s.replaceTable(table, next, true)
 	return nil
+}
+
+// ReplaceStatistics analyzes each table whose statistics were sampled before timestamp. It waits up to lockTimeout for a locked table.
+func (m *Manager) ReplaceStatistics(ctx context.Context, timestamp uint64, lockTimeout time.Duration) error {
+	isOutdated := func(table *catalog.Table) bool {
+		return table.Statistics != nil && table.Statistics.Timestamp < timestamp
+	}
+	return m.WithSnapshot(ctx, func(reader *kv.Reader) error {
+		schema, err := m.LoadCatalog(reader.Snapshot())
+		if err != nil {
+			return err
+		}
+		for _, table := range schema.ListTables() {
+			if !isOutdated(table) {
+				continue
+			}
+			collected, err := statistics.Collect(ctx, m.client, m.pool, reader, table)
+			if err == nil {
+				err = m.editTableWhenUnlocked(ctx, table, lockTimeout, tableEdit{keepsWriters: true, apply: func(_ *catalog.Catalog, current *catalog.Table) error {
+					if isOutdated(current) {
+						current.Statistics = collected
+					}
+					return nil
+				}})
+			}
+			// A serialization failure means that the table has been dropped.
+			if err != nil && !sqlerror.HasCode(err, pgerrcode.SerializationFailure) {
+				return fmt.Errorf("analyze table %q: %w", table.GetKey(), err)
+			}
+		}
+		return nil
+	})
+}
+
+func (m *Manager) editTableWhenUnlocked(ctx context.Context, target *catalog.Table, lockTimeout time.Duration, edit tableEdit) error {
+	for start := time.Now(); ; {
+		err := m.editTable(ctx, target, edit)
+		if !errors.Is(err, errTableLocked) || time.Since(start) > lockTimeout || wait.Sleep(ctx, lockedTablePollInterval) != nil {
+			return err
+		}
+	}
 }

@@ -39,6 +39,9 @@ func (s *statement) dropDependents(before *catalog.Catalog, behavior pg.DropBeha
 		checked = s.schema
 		for _, entry := range checked.ListEntries() {
 			var err error
+			if view := catalog.GetView(entry); view != nil {
+				entry = view
+			}
 			switch entry := entry.(type) {
 			case *catalog.Table:
 				err = s.dropDependentParts(before, entry, behavior)
@@ -65,7 +68,10 @@ func (s *statement) dropDependents(before *catalog.Catalog, behavior pg.DropBeha
 
 func (s *statement) dropIfDependent(before *catalog.Catalog, object *catalog.Object, behavior pg.DropBehavior) error {
 	if object.Role != nil {
-		s.removeDanglingRoleParts(object)
+		s.getRoles().RemoveDanglingRoleParts(object)
+	}
+	if object.Publication != nil {
+		return s.removeDanglingMembers(object, behavior)
 	}
 	missing := s.schema.FindMissing(object.Dependencies)
 	if missing == nil {
@@ -96,14 +102,13 @@ func (s *statement) dropDependentParts(before *catalog.Catalog, table *catalog.T
 	for position := range next.Columns {
 		switch column := &next.Columns[position]; {
 		case column.TypeID != 0 && isDangling([]catalog.Dependency{{ID: column.TypeID}}, "column "+column.Name):
-			err = cmp.Or(s.dropColumn(next, column.Name, false), removeEnumUses(table, next, table.Columns[position].Type.GetEnum(), func(part string) error {
+			err = cmp.Or(s.dropColumn(next, column.Name, false), removeEnumUses(next, table.Columns[position].Type.GetEnum(), func(part string) error {
 				return s.checkCascade(before.GetEntry(table.Columns[position].TypeID), part+" of "+catalog.DescribeEntry(table), behavior)
 			}))
 		case isDangling(column.DefaultDependencies, "default value for column "+column.Name):
-			column.Default, column.DefaultDependencies = "", nil
+			column.Default, column.DefaultDependencies = catalog.Definition{}, nil
 		}
 	}
-	next.Checks = slices.DeleteFunc(next.Checks, func(check catalog.Check) bool { return isDangling(check.Dependencies, "constraint "+check.Name) })
 	if isChanged {
 		s.replaceTable(table, next, false)
 	}

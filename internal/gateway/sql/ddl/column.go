@@ -7,10 +7,10 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
-	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
 var serialTypes = map[string]types.Type{
@@ -27,16 +27,24 @@ func newIdentityTypeError() error {
 	return sqlerror.New(pgerrcode.InvalidParameterValue, "identity column type must be smallint, integer, or bigint")
 }
 
-// addColumn appends the column to table, and returns its constraints that involve more than the column.
-func (s *statement) addColumn(table *catalog.Table, node *pg.ColumnDef) (constraints []tableConstraint, err error) {
-	if _, isTaken := table.FindColumn(node.Colname); isTaken {
-		return nil, newDuplicateColumnError(table, node.Colname)
+// checkNewColumn precedes the addition of a column with the name.
+func (s *statement) checkNewColumn(table *catalog.Table, name string) error {
+	if _, isTaken := table.FindColumn(name); isTaken {
+		return newDuplicateColumnError(table, name)
 	}
-	if err := s.checkColumnName(node.Colname); err != nil {
-		return nil, err
+	if err := s.checkColumnName(name); err != nil {
+		return err
 	}
 	if len(table.Columns) >= catalog.MaxColumnCount {
-		return nil, sqlerror.Newf(pgerrcode.TooManyColumns, "tables can have at most %d columns", catalog.MaxColumnCount)
+		return sqlerror.Newf(pgerrcode.TooManyColumns, "tables can have at most %d columns", catalog.MaxColumnCount)
+	}
+	return nil
+}
+
+// addColumn appends the column to table, and returns its constraints that involve more than the column.
+func (s *statement) addColumn(table *catalog.Table, node *pg.ColumnDef) (constraints []tableConstraint, err error) {
+	if err := s.checkNewColumn(table, node.Colname); err != nil {
+		return nil, err
 	}
 	column := catalog.Column{Name: node.Colname}
 	if err := s.setColumnType(&column, node); err != nil {
@@ -52,9 +60,7 @@ func (s *statement) addColumn(table *catalog.Table, node *pg.ColumnDef) (constra
 			isDeclaredNullable = true
 		case pg.ConstrType_CONSTR_NOTNULL:
 			column.NotNull = true
-			if s.manager.client.Node.GetClusterVersion() >= version.Integrity {
-				column.NotNullName = cmp.Or(column.NotNullName, constraint.Conname)
-			}
+			column.NotNullName = cmp.Or(column.NotNullName, constraint.Conname)
 		case pg.ConstrType_CONSTR_DEFAULT, pg.ConstrType_CONSTR_IDENTITY:
 			err = s.addDefault(table, &column, constraint)
 		case pg.ConstrType_CONSTR_PRIMARY, pg.ConstrType_CONSTR_UNIQUE, pg.ConstrType_CONSTR_CHECK, pg.ConstrType_CONSTR_FOREIGN:
@@ -79,7 +85,7 @@ func (s *statement) setColumnType(column *catalog.Column, node *pg.ColumnDef) (e
 		return sqlerror.NewUnsupported("a column with COMPRESSION or STORAGE")
 	}
 	typeName := node.TypeName
-	if serialType, isSerial := serialTypes[listNames(typeName.Names)[0]]; isSerial && len(typeName.Names) == 1 && len(typeName.ArrayBounds)+len(typeName.Typmods) == 0 {
+	if serialType, isSerial := serialTypes[syntaxtree.ListNames(typeName.Names)[0]]; isSerial && len(typeName.Names) == 1 && len(typeName.ArrayBounds)+len(typeName.Typmods) == 0 {
 		column.Type, column.SequenceObject.IsSerial = serialType, true
 		return s.addIdentity(column, catalog.IdentityByDefault, nil)
 	}
@@ -88,7 +94,7 @@ func (s *statement) setColumnType(column *catalog.Column, node *pg.ColumnDef) (e
 		return err
 	}
 	column.SetType(columnType)
-	if names := listNames(node.GetCollClause().GetCollname()); len(names) > 0 && names[len(names)-1] != "default" {
+	if names := syntaxtree.ListNames(node.GetCollClause().GetCollname()); len(names) > 0 && names[len(names)-1] != "default" {
 		column.Collation = names[len(names)-1]
 	}
 	return column.Type.CheckColumnType()
@@ -99,7 +105,7 @@ func checkCollation(name []*pg.Node) error {
 	if len(name) == 0 {
 		return nil
 	}
-	if last := listNames(name)[len(name)-1]; last != "C" && last != "POSIX" && last != "default" {
+	if last := syntaxtree.ListNames(name)[len(name)-1]; last != "C" && last != "POSIX" && last != "default" {
 		return sqlerror.NewUnsupported(`collation "` + last + `"`).WithHint("Text is ordered by its bytes.")
 	}
 	return nil
@@ -107,7 +113,7 @@ func checkCollation(name []*pg.Node) error {
 
 func (s *statement) addDefault(table *catalog.Table, column *catalog.Column, constraint *pg.Constraint) error {
 	switch {
-	case column.Default != "" || column.Identity != catalog.IdentityNone || s.deferredDefaults[len(table.Columns)] != nil:
+	case !column.Default.IsZero() || column.Identity != catalog.IdentityNone || s.deferredDefaults[len(table.Columns)] != nil:
 		return sqlerror.Newf(pgerrcode.SyntaxError, `multiple default values specified for column "%s"`, column.Name)
 	case constraint.Contype == pg.ConstrType_CONSTR_DEFAULT:
 		return s.setOrDeferDefault(table, column, constraint.RawExpr)
@@ -131,5 +137,8 @@ func (s *statement) setOrDeferDefault(table *catalog.Table, column *catalog.Colu
 }
 
 func (s *statement) setDefault(table *catalog.Table, column *catalog.Column, node *pg.Node) error {
-	return planner.DefineDefault(s.evaluation, s.schema, node, column, s.isLegacyDefinition(nil, node, table.FormatDefaultKey(column.Name)))
+	if err := s.newDefiner(table.FormatDefaultKey(column.Name)).DefineDefault(s.schema, node, column); err != nil {
+		return err
+	}
+	return s.checkDefaultFormat(column)
 }

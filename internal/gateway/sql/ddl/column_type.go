@@ -13,6 +13,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
 // typeChange is an ALTER COLUMN ... TYPE, bound to the table as it was before the statement.
@@ -40,7 +41,7 @@ func (s *statement) bindTypeChange(table *catalog.Table, name string, node *pg.C
 	}
 	source := cmp.Or(node.RawDefault, pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(name)}, node.Location))
 	change.keepsValues = change.column.Type.Includes(table.Columns[change.position].Type) && s.isPlainConversion(source, &change.column)
-	change.conversion, err = planner.BindConversion(source, table, &change.column, s.usesLegacyRules(table, source))
+	change.conversion, err = planner.BindConversion(source, table, &change.column)
 	return change, err
 }
 
@@ -82,7 +83,7 @@ func (s *statement) changeColumnTypes(original, table *catalog.Table, changes []
 	case keepsRows && !needsValidation:
 	case slices.ContainsFunc(next.Checks, catalog.Check.IsPending):
 		// It may have been checked against the old rows only.
-		return newConcurrentChangeError(table)
+		return NewConcurrentChangeError(table)
 	case keepsRows:
 		err = s.validateRows(next)
 	default:
@@ -103,7 +104,7 @@ func (s *statement) applyTypeChange(table, next *catalog.Table, change typeChang
 	if column.Type != previous.Type {
 		return sqlerror.Newf(pgerrcode.FeatureNotSupported, `cannot alter type of column "%s" twice`, column.Name)
 	}
-	column.SetType(change.column.Type)
+	column.ChangeType(change.column.Type)
 	column.Collation = change.column.Collation
 	// As in PostgreSQL, the sequence of an identity column takes the new type, and that of a serial column keeps its declared one.
 	if sequence := &column.SequenceObject; !sequence.IsSerial || sequence.SizeBytes == int(column.Type.Size()) {
@@ -112,10 +113,7 @@ func (s *statement) applyTypeChange(table, next *catalog.Table, change typeChang
 	if !change.keepsValues {
 		column.Missing = types.Null
 	}
-	if err := column.ConvertEnumDefault(previous.Type); err != nil {
-		return err
-	}
-	return s.checkNoViewReads(table, change.position)
+	return cmp.Or(s.checkNoViewReads(table, change.position), s.checkNoRowFilterReads(table, change.position), s.checkDefaultFormat(column))
 }
 
 // redefineExpressions binds the constraints and indexes of next that read a changed column again.
@@ -123,18 +121,15 @@ func (s *statement) redefineExpressions(table, next *catalog.Table, changes []ty
 	isChanged := func(positions []int) bool {
 		return slices.ContainsFunc(changes, func(change typeChange) bool { return slices.Contains(positions, change.position) })
 	}
-	if err := next.KeepEnumCasts(table); err != nil {
-		return err
-	}
 	for i, check := range next.Checks {
-		if !isChanged(table.ListCheckColumns(check)) {
+		if !isChanged(check.Expression.ListColumns()) {
 			continue
 		}
-		node, err := planner.ParseForTypeChange(s.evaluation, planner.UpdateCheck(table, check.Expression), table)
+		node, err := planner.ParseForTypeChange(s.evaluation, check.Expression, table)
 		if err != nil {
 			return err
 		}
-		next.Checks[i].Expression, next.Checks[i].IsRevised, err = planner.DefineCheck(s.evaluation, node, next, !check.IsRevised)
+		next.Checks[i].Expression, err = s.newRedefiner(check.Expression).DefineCheck(node, next)
 		if err != nil {
 			return err
 		}
@@ -180,7 +175,7 @@ func (s *statement) convertRows(original, table, next *catalog.Table, changes []
 func mayChangeChecks(table, next *catalog.Table, position int) bool {
 	previous, column := &table.Columns[position], &next.Columns[position]
 	return (previous.Type.Kind != column.Type.Kind || previous.Collation != column.Collation) &&
-		slices.ContainsFunc(table.Checks, func(check catalog.Check) bool { return slices.Contains(table.ListCheckColumns(check), position) })
+		slices.ContainsFunc(table.Checks, func(check catalog.Check) bool { return slices.Contains(check.Expression.ListColumns(), position) })
 }
 
 // isPlainConversion reports whether node is column, or a cast of it to its new type.
@@ -189,7 +184,7 @@ func (s *statement) isPlainConversion(node *pg.Node, column *catalog.Column) boo
 		target, err := planner.BindType(s.schema, cast.TypeName)
 		return err == nil && target == column.Type && s.isPlainConversion(cast.Arg, column)
 	}
-	return slices.Equal(listNames(node.GetColumnRef().GetFields()), []string{column.Name})
+	return slices.Equal(syntaxtree.ListNames(node.GetColumnRef().GetFields()), []string{column.Name})
 }
 
 // checkTypeDependents verifies that the default, indexes and constraints of a column accept its new type.
@@ -198,13 +193,10 @@ func (s *statement) checkTypeDependents(table *catalog.Table, change typeChange)
 	if column := &table.Columns[position]; column.Identity != catalog.IdentityNone && !column.Type.IsInteger() {
 		return newIdentityTypeError()
 	}
-	if err := checkIndexTypes(table, table.Indexes...); err != nil {
+	if err := cmp.Or(checkEscrowType(&table.Columns[position]), checkIndexTypes(table, table.Indexes...)); err != nil {
 		return err
 	}
-	if _, err := planner.BindColumnDefault(table, position); sqlerror.HasCode(err, pgerrcode.UndefinedObject) {
-		return sqlerror.NewUnsupported("a change of type under a default that computes a value of the previous enum").
-			WithHint("Drop the default, and set it again afterwards.")
-	} else if err != nil {
+	if _, err := planner.BindColumnDefault(table, position); err != nil {
 		return err
 	}
 	for _, key := range s.schema.ListReferences(table.GetKey()) {

@@ -7,8 +7,8 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
-	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
 // maxCommentBytes bounds a comment, since every gateway holds the whole catalog.
@@ -60,9 +60,9 @@ func (s *statement) resolveCommentedEntry(node *pg.CommentStmt) (entry catalog.E
 	case pg.ObjectType_OBJECT_TABCONSTRAINT:
 		entry, err = s.resolveEntry(catalog.KindTable, pg.MakeListNode(names[:len(names)-1]))
 	default:
-		return nil, "", sqlerror.NewUnsupported("COMMENT ON " + formatEnumName(node.Objtype.String(), "OBJECT_"))
+		return nil, "", sqlerror.NewUnsupported("COMMENT ON " + syntaxtree.FormatEnumName(node.Objtype.String(), "OBJECT_"))
 	}
-	names := listNames(node.Object.GetList().Items)
+	names := syntaxtree.ListNames(node.Object.GetList().Items)
 	return entry, names[len(names)-1], err
 }
 
@@ -79,10 +79,10 @@ func isKeyConstraint(table *catalog.Table, index *catalog.Index) bool {
 	return index.IsConstraint || table.FindCheck(index.Name) == nil && table.FindForeignKey(index.Name) == nil
 }
 
-// setIndexComment sets the comment of index or of its constraint. Below cluster version 3 they share one.
+// setIndexComment sets the comment of index or of its constraint.
 func (s *statement) setIndexComment(index *catalog.Index, node *pg.CommentStmt) {
 	switch {
-	case !index.IsConstraint || s.manager.client.Node.GetClusterVersion() < version.Integrity:
+	case !index.IsConstraint:
 		index.SetComments(node.Comment, node.Comment)
 	case node.Objtype == pg.ObjectType_OBJECT_INDEX:
 		index.SetComments(node.Comment, index.GetConstraintComment())

@@ -15,16 +15,15 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
 const maxIndexColumnCount = 32
 
 func checkIndexClauses(node *pg.IndexStmt) error {
 	switch {
-	case node.AccessMethod != "btree":
+	case node.AccessMethod != catalog.OrderedMethod && node.AccessMethod != catalog.InvertedMethod:
 		return sqlerror.NewUnsupported("the index method " + node.AccessMethod)
-	case node.NullsNotDistinct:
-		return sqlerror.NewUnsupported("NULLS NOT DISTINCT")
 	case node.TableSpace != "":
 		return sqlerror.NewUnsupported("TABLESPACE")
 	}
@@ -32,6 +31,9 @@ func checkIndexClauses(node *pg.IndexStmt) error {
 		if err := checkCollation(element.GetIndexElem().Collation); err != nil {
 			return err
 		}
+	}
+	if node.AccessMethod == catalog.InvertedMethod {
+		return checkInvertedIndexClauses(node)
 	}
 	return nil
 }
@@ -41,12 +43,12 @@ func checkOperatorClass(qualifiedName []*pg.Node, columnType types.Type) error {
 	if len(qualifiedName) == 0 {
 		return nil
 	}
-	switch name := listNames(qualifiedName)[len(qualifiedName)-1]; {
+	switch name := syntaxtree.ListNames(qualifiedName)[len(qualifiedName)-1]; {
 	case name == catalog.GetOperatorClassName(columnType):
 	case name != "text_pattern_ops" && name != "varchar_pattern_ops":
 		return sqlerror.NewUnsupported("the operator class " + name)
 	case !columnType.IsText():
-		return sqlerror.Newf(pgerrcode.DatatypeMismatch, `operator class "%s" does not accept data type %s`, name, columnType)
+		return newOperatorClassError(name, columnType)
 	}
 	return nil
 }
@@ -55,7 +57,7 @@ func (s *statement) createIndex(node *pg.IndexStmt) error {
 	if err := checkIndexClauses(node); err != nil {
 		return err
 	}
-	if node.Concurrent && !s.isAlone {
+	if node.Concurrent && !s.isOnlyStatement {
 		return sqlerror.New(pgerrcode.ActiveSQLTransaction, "CREATE INDEX CONCURRENTLY cannot run inside a transaction block")
 	}
 	table, err := s.resolveTable(node.Relation)
@@ -70,7 +72,7 @@ func (s *statement) createIndex(node *pg.IndexStmt) error {
 	if !node.IfNotExists || !sqlerror.HasCode(err, pgerrcode.DuplicateTable) {
 		return err
 	}
-	if s.isAlone {
+	if s.isOnlyStatement {
 		s.Rollback() // Another session may have taken the name during the build.
 	}
 	return s.skipOrFail(err, true)
@@ -81,7 +83,7 @@ func (s *statement) isRelationNameTaken(table *catalog.Table, name string) bool 
 }
 
 func (s *statement) chooseIndexName(table *catalog.Table, columnNames []string, suffix string) string {
-	return chooseName(append([]string{table.Name}, numberRepeatedNames(columnNames)...), suffix, func(name string) bool { return s.isRelationNameTaken(table, name) })
+	return ChooseName(append([]string{table.Name}, numberRepeatedNames(columnNames)...), suffix, func(name string) bool { return s.isRelationNameTaken(table, name) })
 }
 
 // defineIndex gives index its name, ID and bucket count, and returns the split keys that options ask for.
@@ -100,13 +102,20 @@ func (s *statement) defineIndex(table *catalog.Table, index *catalog.Index, defa
 	if err != nil {
 		return nil, err
 	}
+	if index.IsInverted {
+		return nil, checkInvertedIndexOptions(options)
+	}
 	return s.applyIndexOptions(table, index, options)
 }
 
 func checkIndexTypes(table *catalog.Table, indexes ...*catalog.Index) error {
 	for _, index := range indexes {
 		for _, key := range index.KeyColumns {
-			if keyType := table.GetKeyType(key); keyType.CheckKeyType() != nil {
+			if keyType := table.GetKeyType(key); index.IsInverted {
+				if err := checkInvertedKeyType(key, keyType); err != nil {
+					return err
+				}
+			} else if keyType.CheckKeyType() != nil {
 				return sqlerror.Newf(pgerrcode.UndefinedObject, `a key of index "%s" has type %s, which an index cannot order`, index.Name, keyType)
 			}
 		}
@@ -116,7 +125,7 @@ func checkIndexTypes(table *catalog.Table, indexes ...*catalog.Index) error {
 
 // addIndex adds index to a table that may have rows.
 func (s *statement) addIndex(table *catalog.Table, index *catalog.Index, defaultName string, options []*pg.Node) error {
-	if s.isAlone {
+	if s.isOnlyStatement {
 		splitKeys, err := s.defineIndex(table, index, defaultName, options)
 		if err != nil {
 			return err

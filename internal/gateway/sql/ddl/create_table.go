@@ -14,7 +14,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
-	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
 // permanent is the persistence of a relation that is neither temporary nor unlogged.
@@ -30,7 +30,7 @@ type tableConstraint struct {
 }
 
 func (c tableConstraint) listColumnNames() []string {
-	return slices.Concat(c.keyNames, listNames(c.Including))
+	return slices.Concat(c.keyNames, syntaxtree.ListNames(c.Including))
 }
 
 func checkTableClauses(node *pg.CreateStmt) error {
@@ -45,25 +45,30 @@ func checkTableClauses(node *pg.CreateStmt) error {
 	return nil
 }
 
-func (s *statement) createTable(node *pg.CreateStmt) (err error) {
+// newTable returns the table of node without any element.
+func (s *statement) newTable(node *pg.CreateStmt) (table *catalog.Table, err error) {
 	if err := checkTableClauses(node); err != nil {
-		return err
+		return nil, err
 	}
-	table := &catalog.Table{Name: node.Relation.Relname}
+	table = &catalog.Table{Name: node.Relation.Relname}
 	table.Properties, err = s.newProperties(catalog.KindTable, node.Relation)
+	if err == nil {
+		table.ID, err = s.manager.reserveID(s.ctx)
+	}
+	return table, err
+}
+
+func (s *statement) createTable(node *pg.CreateStmt) error {
+	table, err := s.newTable(node)
 	if err != nil {
 		return s.skipIfDuplicate(err, node.IfNotExists)
-	}
-	table.ID, err = s.manager.reserveID(s.ctx)
-	if err != nil {
-		return err
 	}
 	s.deferredDefaults = map[int]*pg.Node{}
 	constraints, err := s.addElements(table, node.TableElts)
 	if err != nil {
 		return err
 	}
-	constraints = mergeNamedKeys(constraints)
+	constraints = s.mergeRepeatedKeys(constraints)
 	if err := s.addPrimaryKey(table, constraints, node.Options); err != nil {
 		return err
 	}
@@ -77,6 +82,9 @@ func (s *statement) createTable(node *pg.CreateStmt) (err error) {
 		if err != nil {
 			return err
 		}
+	}
+	if err := s.addLikeParts(table); err != nil {
+		return err
 	}
 	s.nameNotNulls(nil, table)
 	s.replaceTable(nil, table, false)
@@ -93,7 +101,7 @@ func (s *statement) createTable(node *pg.CreateStmt) (err error) {
 	}
 	// A foreign key may have taken one of the names.
 	s.applyNotNullNames(nil, table.ID)
-	return checkKeysAreConvertible(s.schema.ListReferences(table.GetKey()))
+	return nil
 }
 
 // setDeferredDefaults follows the addition of table to the catalog.
@@ -127,9 +135,13 @@ func (s *statement) addElements(table *catalog.Table, elements []*pg.Node) (cons
 			if err := checkConstraintClauses(element.Constraint); err != nil {
 				return nil, err
 			}
-			constraints = append(constraints, tableConstraint{element.Constraint, listNames(element.Constraint.Keys)})
-		default:
-			return nil, sqlerror.NewUnsupported("CREATE TABLE ... LIKE")
+			constraints = append(constraints, tableConstraint{element.Constraint, syntaxtree.ListNames(element.Constraint.Keys)})
+		case *pg.Node_TableLikeClause:
+			key, err := s.addLikeColumns(table, element.TableLikeClause)
+			if err != nil {
+				return nil, err
+			}
+			constraints = append(constraints, key...)
 		}
 	}
 	return constraints, nil
@@ -145,35 +157,33 @@ func checkConstraintClauses(constraint *pg.Constraint) error {
 		return sqlerror.NewUnsupported("a generated column")
 	case kind == pg.ConstrType_CONSTR_ATTR_DEFERRABLE || kind == pg.ConstrType_CONSTR_ATTR_DEFERRED || constraint.Deferrable:
 		return sqlerror.NewUnsupported("a deferrable constraint")
-	case constraint.NullsNotDistinct:
-		return sqlerror.NewUnsupported("NULLS NOT DISTINCT")
 	case constraint.Indexname != "" || constraint.Indexspace != "":
 		return sqlerror.NewUnsupported("a constraint with USING INDEX")
 	}
 	return nil
 }
 
-// mergeNamedKeys replaces each named UNIQUE constraint that repeats an unnamed key by giving that its name. Two named ones
-// both remain, since dumps of earlier releases declare them so.
-func mergeNamedKeys(constraints []tableConstraint) []tableConstraint {
+// mergeRepeatedKeys removes each UNIQUE constraint that repeats the primary key or an earlier key. As in PostgreSQL,
+// that key takes the name if it has none.
+func (s *statement) mergeRepeatedKeys(constraints []tableConstraint) []tableConstraint {
 	for i := 0; i < len(constraints); i++ {
-		named := constraints[i]
-		if named.Contype != pg.ConstrType_CONSTR_UNIQUE || named.Conname == "" || len(named.Options) > 0 {
+		key := constraints[i]
+		if key.Contype != pg.ConstrType_CONSTR_UNIQUE {
 			continue
 		}
 		repeats := func(kind pg.ConstrType) func(tableConstraint) bool {
 			return func(other tableConstraint) bool {
-				return other.Contype == kind && other.Conname == "" && slices.Equal(other.keyNames, named.keyNames) &&
-					slices.Equal(listNames(other.Including), listNames(named.Including))
+				return other.Contype == kind && other.NullsNotDistinct == key.NullsNotDistinct && slices.Equal(other.keyNames, key.keyNames) &&
+					slices.Equal(syntaxtree.ListNames(other.Including), syntaxtree.ListNames(key.Including))
 			}
 		}
 		index := slices.IndexFunc(constraints, repeats(pg.ConstrType_CONSTR_PRIMARY))
 		if index < 0 {
 			index = slices.IndexFunc(constraints[:i], repeats(pg.ConstrType_CONSTR_UNIQUE))
 		}
-		if index >= 0 {
+		if index >= 0 && (constraints[index].Conname == "" || key.Conname == "" || !s.acceptDumpedConstraint(key.Conname)) {
 			constraints[index].Constraint = proto.CloneOf(constraints[index].Constraint)
-			constraints[index].Conname = named.Conname
+			constraints[index].Conname = cmp.Or(constraints[index].Conname, key.Conname)
 			constraints = slices.Delete(constraints, i, i+1)
 			i--
 		}
@@ -228,12 +238,6 @@ func (s *statement) addUniqueConstraint(table *catalog.Table, constraint tableCo
 	if err != nil {
 		return err
 	}
-	isRedundant := index.Name == "" && slices.ContainsFunc(table.Indexes, func(other *catalog.Index) bool {
-		return slices.Equal(other.KeyColumns, index.KeyColumns) && slices.Equal(other.IncludeColumns, index.IncludeColumns)
-	})
-	if isRedundant {
-		return nil
-	}
 	return s.addNewIndex(table, index, s.chooseIndexName(table, constraint.listColumnNames(), "key"), constraint.Options)
 }
 
@@ -241,7 +245,7 @@ func newConstraintIndex(table *catalog.Table, constraint tableConstraint) (index
 	if table.FindCheck(constraint.Conname) != nil || table.FindForeignKey(constraint.Conname) != nil {
 		return nil, newDuplicateConstraintError(table, constraint.Conname)
 	}
-	index = &catalog.Index{Name: constraint.Conname, Unique: true, IsConstraint: true}
+	index = &catalog.Index{Name: constraint.Conname, Unique: true, HasEqualNulls: constraint.NullsNotDistinct, IsConstraint: true}
 	positions, err := findColumns(table, constraint.keyNames)
 	if err != nil {
 		return nil, err
@@ -252,7 +256,7 @@ func newConstraintIndex(table *catalog.Table, constraint tableConstraint) (index
 		}
 		index.KeyColumns = append(index.KeyColumns, catalog.KeyColumn{Position: position})
 	}
-	index.IncludeColumns, err = findColumns(table, listNames(constraint.Including))
+	index.IncludeColumns, err = findColumns(table, syntaxtree.ListNames(constraint.Including))
 	return index, err
 }
 
@@ -281,27 +285,21 @@ func (s *statement) addCheck(table *catalog.Table, constraint *pg.Constraint) (*
 	if err := context.Cause(s.ctx); err != nil {
 		return nil, err
 	}
-	isLegacy := s.isLegacyDefinition(table, constraint.RawExpr, catalog.FormatDefinitionKey(table.GetSchemaName(), table.Name, constraint.Conname))
-	condition := constraint.RawExpr
-	// A dump of an earlier release has the stored text.
-	if s.getLegacyDefinitions() == catalog.AllDefinitions {
-		condition = planner.RemoveRefusedCollations(condition, table)
-	}
-	text, isRevised, err := planner.DefineCheck(s.evaluation, condition, table, isLegacy)
+	definition, err := s.newDefiner(catalog.FormatDefinitionKey(table.GetSchemaName(), table.Name, constraint.Conname)).DefineCheck(constraint.RawExpr, table)
 	if err := cmp.Or(s.checkEnumCasts(table, constraint.RawExpr), err); err != nil {
 		return nil, err
 	}
 	name := constraint.Conname
 	if name == "" {
 		var columnNames []string
-		if positions := table.ListReferencedColumns(constraint.RawExpr); len(positions) == 1 {
+		if positions := definition.ListColumns(); len(positions) == 1 {
 			columnNames = []string{table.Columns[positions[0]].Name}
 		}
 		name = s.chooseConstraintName(table, columnNames, "check")
 	} else if isConstraintNameTaken(table, name) {
 		return nil, newDuplicateConstraintError(table, name)
 	}
-	table.Checks = append(table.Checks, catalog.Check{Name: name, Expression: text, IsRevised: isRevised})
+	table.Checks = append(table.Checks, catalog.Check{Name: name, Expression: definition})
 	sortChecks(table)
 	return table.FindCheck(name), nil
 }

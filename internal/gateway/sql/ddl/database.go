@@ -2,7 +2,6 @@ package ddl
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -21,10 +20,11 @@ func (s *statement) alterDatabase(node *pg.AlterDatabaseSetStmt) error {
 	committed := s.host.GetReader().Snapshot().Catalog.GetSettings()
 	previous := cmp.Or(s.settings, &metapb.DatabaseSettings{Version: committed.Version + 1, Values: committed.Values})
 	values, err := settings.ApplyToDefaults(previous.Values, node.Setstmt)
-	if err == nil {
-		s.settings = &metapb.DatabaseSettings{Version: previous.Version, Values: values}
+	if err := cmp.Or(err, s.CheckVersion3Settings(values)); err != nil {
+		return err
 	}
-	return err
+	s.settings = &metapb.DatabaseSettings{Version: previous.Version, Values: values}
+	return nil
 }
 
 func (s *statement) checkDatabaseChange(name string) error {
@@ -32,12 +32,4 @@ func (s *statement) checkDatabaseChange(name string) error {
 		return sqlerror.Newf(pgerrcode.InvalidCatalogName, `database "%s" does not exist`, name)
 	}
 	return s.host.GetPrincipal().CheckSuperuser("change the database")
-}
-
-// checkExtension accepts the extensions that migrations create for what is built in: statistics, and random UUIDs.
-func checkExtension(name string) error {
-	if !slices.Contains([]string{"pg_stat_statements", "pgcrypto", "uuid-ossp"}, name) {
-		return sqlerror.NewUnsupported(`the extension "` + name + `"`)
-	}
-	return nil
 }

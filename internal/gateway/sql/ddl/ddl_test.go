@@ -36,6 +36,9 @@ func TestSchemaChanges(t *testing.T) {
 		"no relation hides one of PostgreSQL":           testMissingSystemRelationIsNotShadowed,
 		"a timeout ends planning":                       testTimeoutEndsPlanning,
 		"the copies of an enum are bounded":             testCopiesOfEnumAreBounded,
+		"the last REFRESH has the newest rows":          testConcurrentRefreshes,
+		"CREATE TABLE AS and DROP lose no row":          testCopyThenDropLosesNoRow,
+		"a loaded table can exceed the memory budget":   testLoadsExceedTheBudget,
 		"pre-split tables":                              testSplitOptions,
 		"a build reports a duplicate in another range":  testDistantDuplicate,
 		"hash buckets":                              testHashBuckets,
@@ -83,16 +86,15 @@ func testRefusals(_ *testing.T, client, _ *sqltest.Client) {
 	client.MustRun("CREATE TABLE parent (id int PRIMARY KEY, a int)")
 	for _, text := range []string{
 		"CREATE TABLE child (id int UNIQUE DEFERRABLE)",
-		"CREATE TABLE child (id int UNIQUE NULLS NOT DISTINCT)",
 		"CREATE TABLE child (id int, EXCLUDE (id WITH =))",
 		"CREATE TABLE child (id int, twice int GENERATED ALWAYS AS (id * 2) STORED)",
 		`CREATE TABLE child (name text COLLATE "en_US")`,
 		"CREATE TEMPORARY TABLE child (id int)",
-		"CREATE UNIQUE INDEX ON parent (a) NULLS NOT DISTINCT WHERE a > 0",
 		"CREATE INDEX ON parent (a) INCLUDE ((a + 1))",
 		"ALTER TABLE parent ADD COLUMN b uuid DEFAULT gen_random_uuid()",
 		"ALTER TABLE parent DROP COLUMN id",
-		"CREATE MATERIALIZED VIEW everything AS SELECT 1",
+		"CREATE MATERIALIZED VIEW everything AS SELECT set_config('role', 'none', false)",
+		"CREATE TABLE child AS TABLE parent FOR UPDATE",
 	} {
 		client.Expect(text, "ERROR 0A000")
 	}
@@ -179,35 +181,31 @@ func testIsolation(_ *testing.T, first, second *sqltest.Client) {
 	first.Expect("SELECT * FROM contested", "ERROR 42P01")
 }
 
-func testOlderWriter(_ *testing.T, writer, builder *sqltest.Client) {
+func testOlderWriter(t *testing.T, writer, builder *sqltest.Client) {
 	builder.MustRun("CREATE TABLE late (id int PRIMARY KEY, a int)")
 	writer.MustRun("BEGIN; INSERT INTO late VALUES (1, 1)")
 	builder.MustRun("ANALYZE late")
 	writer.Expect("COMMIT", "COMMIT")
-	writer.MustRun("BEGIN; INSERT INTO late VALUES (2, 1)")
-	builder.MustRun("CREATE INDEX ON late (a)")
-	writer.Expect("COMMIT", "ERROR 40001")
-	writer.Expect("SELECT id FROM late WHERE a = 1", "1")
+	require.Equal(t, "CREATE INDEX", runAfterWait(writer, builder, "INSERT INTO late VALUES (2, 1)", "CREATE INDEX ON late (a)"))
+	writer.Expect("SELECT id FROM late WHERE a = 1", "1\n2")
 }
 
-// beginWithFixedSnapshot begins a transaction whose schema changes cannot lock a table.
+// beginWithFixedSnapshot begins a transaction whose schema changes cannot move to a snapshot after their locks.
 const beginWithFixedSnapshot = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; "
 
-func testChangeRacesWithWriter(_ *testing.T, migrator, writer *sqltest.Client) {
+func testChangeRacesWithWriter(t *testing.T, migrator, writer *sqltest.Client) {
 	migrator.MustRun("CREATE TABLE migrated (id serial PRIMARY KEY, a int)")
 	for _, change := range []string{
 		"CREATE INDEX ON migrated (a)", "ALTER TABLE migrated ADD CHECK (a > 0)",
 		"ALTER TABLE migrated ALTER a SET NOT NULL", "ALTER TABLE migrated ADD b int NOT NULL",
 	} {
 		migrator.MustRun("TRUNCATE migrated")
-		migrator.MustRun(beginWithFixedSnapshot + change)
-		writer.MustRun("INSERT INTO migrated (a) VALUES (0), (NULL)")
+		migrator.MustRun(beginWithFixedSnapshot)
+		require.NotContains(t, runAfterWait(writer, migrator, "INSERT INTO migrated (a) VALUES (0), (NULL)", change), "ERROR")
 		migrator.Expect("COMMIT", "ERROR 40001")
 	}
-	migrator.MustRun(beginWithFixedSnapshot + "CREATE INDEX ON migrated (a)")
-	writer.MustRun("BEGIN; INSERT INTO migrated (a) VALUES (1)")
-	migrator.Expect("COMMIT", "COMMIT")
-	writer.Expect("COMMIT", "ERROR 40001")
+	require.Equal(t, "INSERT 0 1", runAfterWait(migrator, writer, beginWithFixedSnapshot+"CREATE INDEX ON migrated (a)", "INSERT INTO migrated (a) VALUES (1)"))
+	writer.Expect("SELECT count(*) FROM migrated WHERE a = 1", "1")
 }
 
 // runDuring calls write repeatedly, from before change begins until it has ended.

@@ -9,12 +9,13 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
 func (s *statement) dropObjects(node *pg.DropStmt) error {
 	kind, isEntry := entryKinds[node.RemoveType]
 	if !isEntry && node.RemoveType != pg.ObjectType_OBJECT_INDEX {
-		return sqlerror.NewUnsupported("DROP " + formatEnumName(node.RemoveType.String(), "OBJECT_"))
+		return sqlerror.NewUnsupported("DROP " + syntaxtree.FormatEnumName(node.RemoveType.String(), "OBJECT_"))
 	}
 	// All names are resolved in the catalog from before the statement.
 	before := &Transaction{host: s.host, schema: s.schema}
@@ -63,7 +64,7 @@ func (s *statement) dropMembers(entry catalog.Entry, behavior pg.DropBehavior) e
 
 // dropEntry drops the entry with the ID, if it still exists. dropDependents must follow.
 func (s *statement) dropEntry(id uint32) {
-	for _, sequence := range listSequences(s.schema.GetEntry(id)) {
+	for _, sequence := range catalog.ListHeldSequences(s.schema.GetEntry(id)) {
 		s.droppedCounters = append(s.droppedCounters, sequence.GetCounterName())
 	}
 	switch entry := s.schema.GetEntry(id).(type) {
@@ -109,7 +110,7 @@ func (s *statement) dropColumn(table *catalog.Table, name string, isOptional boo
 	if column.Identity != catalog.IdentityNone {
 		s.droppedCounters = append(s.droppedCounters, column.Sequence.GetCounterName())
 	}
-	table.Checks = slices.DeleteFunc(table.Checks, func(check catalog.Check) bool { return slices.Contains(table.ListCheckColumns(check), position) })
+	table.Checks = slices.DeleteFunc(table.Checks, func(check catalog.Check) bool { return slices.Contains(check.Expression.ListColumns(), position) })
 	table.ForeignKeys = slices.DeleteFunc(table.ForeignKeys, func(key catalog.ForeignKey) bool { return slices.Contains(key.Columns, position) })
 	*column = catalog.Column{Name: name, Type: column.Type.GetPhysicalType(), Hidden: true, IsDropped: true}
 	table.Indexes = slices.DeleteFunc(table.Indexes, func(index *catalog.Index) bool { return hasDroppedColumn(table, index) })
@@ -129,20 +130,20 @@ func (s *statement) replaceIndexes(table *catalog.Table) (err error) {
 		if err != nil {
 			return err
 		}
-		s.unstagedSplitKeys[index.ID] = listSplitKeys(table, index, splitOptions{})
+		s.unstagedSplitKeys[index.ID] = table.ListSplitKeys(index, catalog.EvenSplit{}, nil)
 	}
 	return nil
 }
 
 func (s *statement) truncateTables(node *pg.TruncateStmt) error {
 	tables, err := s.listTruncatedTables(node)
+	if err == nil && node.RestartSeqs {
+		err = s.lockRestartedSequences(tables)
+	}
 	if err != nil {
 		return err
 	}
 	for _, table := range tables {
-		if err := s.host.GetPrincipal().CheckOwner(table); err != nil && node.RestartSeqs {
-			return err
-		}
 		next := table.Clone()
 		if err := s.replaceIndexes(next); err != nil {
 			return err
@@ -160,8 +161,5 @@ func (s *statement) truncateTables(node *pg.TruncateStmt) error {
 			err = cmp.Or(err, s.restartOwnedSequences(table))
 		}
 	}
-	if err != nil || !node.RestartSeqs || s.isAlone {
-		return err
-	}
-	return s.lockRestartedSequences(tables)
+	return err
 }

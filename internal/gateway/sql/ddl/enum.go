@@ -23,7 +23,7 @@ func (s *statement) createEnum(node *pg.CreateEnumStmt) error {
 		return err
 	}
 	var enum types.Enum
-	for index, label := range listNames(node.Vals) {
+	for index, label := range syntaxtree.ListNames(node.Vals) {
 		if err := checkNewLabel(&enum, label); err != nil {
 			return err
 		}
@@ -70,9 +70,6 @@ func (s *statement) alterEnum(node *pg.AlterEnumStmt) error {
 	case index < 0:
 		return sqlerror.Newf(pgerrcode.InvalidParameterValue, `"%s" is not an existing enum label`, existingLabel)
 	case node.OldVal != "":
-		if err := s.renameLabel(planner.LabelRenaming{TypeID: object.ID, OldLabel: node.OldVal, NewLabel: node.NewVal}); err != nil {
-			return err
-		}
 		enum.Members = slices.Clone(enum.Members)
 		enum.Members[index].Label = node.NewVal
 	case node.NewValIsAfter:
@@ -96,32 +93,23 @@ func (s *statement) replaceEnum(previous, next *catalog.Object) error {
 		}
 		changed := catalog.CloneEntry(entry)
 		catalog.ReplaceEnums(changed, map[uint32]types.Type{oldEnum.OID: next.GetEnumType()})
-		if table, isTable := changed.(*catalog.Table); isTable && previous.GetKey() != next.GetKey() {
-			if err := table.KeepEnumCasts(entry.(*catalog.Table)); err != nil {
-				return err
-			}
-		}
 		s.replaceEntry(entry, changed)
 	}
 	return nil
 }
 
-// checkEnumCasts fails unless the user may name the enums that node, a new constraint or index expression of table, casts to.
+// checkEnumCasts fails unless the user may name the enums that node, a new constraint or index of table, casts to.
 func (s *statement) checkEnumCasts(table *catalog.Table, node *pg.Node) (err error) {
-	for _, id := range table.ListCastEnumIDs(node) {
-		err = cmp.Or(err, s.schema.CheckSchemaUsage(s.host.GetPrincipal(), s.schema.GetObject(id)))
-	}
-	// A restore recognizes such a constraint of an earlier release by the 42704 of its binding.
-	if s.isSettingOn(catalog.DumpModeSetting) {
-		return err
-	}
 	syntaxtree.Walk(node, func(node *pg.Node) bool {
 		name := node.GetTypeCast().GetTypeName()
-		if name == nil || len(table.ListCastEnumIDs(&pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{TypeName: name}}})) > 0 {
+		if name == nil || err != nil {
 			return true
 		}
-		// Binding the expression reports any other problem of the type.
-		if named, _ := planner.BindType(s.schema, name); named.GetEnum() != nil && err == nil {
+		// Binding the expression reports any other problem of the type. A restore recognizes a constraint of release 0.2
+		// that has lost its enum by that 42704.
+		if own, ownError := planner.BindTableType(table, name); own.GetEnum() != nil {
+			err = s.schema.CheckSchemaUsage(s.host.GetPrincipal(), s.schema.GetObject(catalog.GetTypeID(own)))
+		} else if named, _ := planner.BindType(s.schema, name); ownError != nil && named.GetEnum() != nil && !s.isInDumpMode() {
 			err = sqlerror.NewUnsupported("a constraint or an index that names the enum " + named.Element().String() + ", which no column of its table has,")
 		}
 		return true
@@ -129,78 +117,40 @@ func (s *statement) checkEnumCasts(table *catalog.Table, node *pg.Node) (err err
 	return err
 }
 
-// renameLabel changes the SQL text of tables and views, before their enum changes.
-func (s *statement) renameLabel(renaming planner.LabelRenaming) error {
-	before := s.schema
-	for _, table := range before.ListTables() {
-		if slices.Contains(catalog.ListReferencedIDs(table), renaming.TypeID) {
-			next := table.Clone()
-			if err := renaming.ApplyToTable(next); err != nil {
-				return err
-			}
-			s.replaceEntry(table, next)
-		}
-	}
-	for _, view := range before.ListObjects(catalog.KindView) {
-		if !s.reachesEntry(view, renaming.TypeID, map[uint32]bool{}) {
-			continue
-		}
-		next := view.Clone()
-		if err := renaming.ApplyToView(before, next); err != nil {
-			return err
-		}
-		if next.View.Query != view.View.Query {
-			s.replaceObject(view, next)
-		}
-	}
-	return nil
-}
-
-// removeEnumUses removes the constraints and indexes of table, a clone of previous, that name enum, if no column has that type any more. They
+// removeEnumUses removes the constraints and indexes of table, a clone, that name enum, if no column has that type any more. They
 // take its definition from such a column. report is called first for each.
-func removeEnumUses(previous, table *catalog.Table, enum *types.Enum, report func(part string) error) (err error) {
+func removeEnumUses(table *catalog.Table, enum *types.Enum, report func(part string) error) (err error) {
 	if enum == nil || slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.Type.Element().OID() == enum.OID }) {
 		return nil
 	}
-	isRemoved := func(part string, texts ...string) bool {
-		if !slices.ContainsFunc(texts, func(text string) bool { return previous.NamesEnum(text, enum) }) {
-			return false
-		}
-		err = cmp.Or(err, report(part))
-		return true
+	namesEnum := func(definition catalog.Definition) bool {
+		return definition.HasReference(catalog.PartType, enum.OID-catalog.FirstUserOID)
 	}
-	table.Checks = slices.DeleteFunc(table.Checks, func(check catalog.Check) bool { return isRemoved("constraint "+check.Name, check.Expression) })
-	table.Indexes = slices.DeleteFunc(table.Indexes, func(index *catalog.Index) bool {
-		var texts []string
-		for _, expression := range index.ListExpressions() {
-			texts = append(texts, expression.Text)
+	isRemoved := func(part string, isUse bool) bool {
+		if isUse {
+			err = cmp.Or(err, report(part))
 		}
-		return isRemoved("index "+index.Name, texts...)
+		return isUse
+	}
+	table.Checks = slices.DeleteFunc(table.Checks, func(check catalog.Check) bool {
+		return isRemoved("constraint "+check.Name, namesEnum(check.Expression))
+	})
+	table.Indexes = slices.DeleteFunc(table.Indexes, func(index *catalog.Index) bool {
+		return isRemoved("index "+index.Name, slices.ContainsFunc(index.ListExpressions(), func(e *catalog.IndexExpression) bool { return namesEnum(e.Definition) }))
 	})
 	return err
 }
 
-// checkEnumUses follows a change of previous that may have removed the last column of an enum, or the first of its name.
+// checkEnumUses follows a change of previous that may have removed the last column of an enum.
 func checkEnumUses(previous, next *catalog.Table) (err error) {
 	for position, column := range previous.Columns {
 		if err != nil || column.TypeID == next.Columns[position].TypeID {
 			continue
 		}
-		err = removeEnumUses(previous, next, column.Type.GetEnum(), func(part string) error {
+		err = removeEnumUses(next, column.Type.GetEnum(), func(part string) error {
 			return sqlerror.Newf(pgerrcode.FeatureNotSupported, "%s names type %s, so its table must keep a column of that type", part, column.Type.Element()).
 				WithHint("Drop " + part + " first.")
 		})
 	}
-	return cmp.Or(err, next.KeepEnumCasts(previous))
-}
-
-// matchRestoredEnum verifies that the values of an enum in a backup mean the same in an existing one.
-func matchRestoredEnum(saved, existing *catalog.Object) error {
-	for _, member := range saved.EnumMembers {
-		if !slices.Contains(existing.EnumMembers, member) {
-			return sqlerror.Newf(pgerrcode.DatatypeMismatch, `label "%s" of type "%s" differs from that in the backup`, member.Label, saved.Name).
-				WithHint("Rename the existing type, so that the restore creates its own.")
-		}
-	}
-	return nil
+	return err
 }

@@ -11,6 +11,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
 func isConstraintNameTaken(table *catalog.Table, name string) bool {
@@ -42,6 +43,9 @@ func listColumnConstraints(node *pg.ColumnDef) (constraints []*pg.Constraint) {
 func (s *statement) addForeignKey(tableName string, constraint tableConstraint) error {
 	child, _ := s.schema.GetTable(tableName)
 	parent, err := s.findTable(s.qualifyHiddenTable(constraint.Pktable), catalog.References)
+	if err == nil {
+		err = parent.CheckNotMaterialized("refer to")
+	}
 	if err != nil {
 		return err
 	}
@@ -86,7 +90,7 @@ func (s *statement) newForeignKey(child, parent *catalog.Table, constraint table
 			key.OnUpdate = action
 		}
 	}
-	names := append(listNames(constraint.FkAttrs), constraint.keyNames...)
+	names := append(syntaxtree.ListNames(constraint.FkAttrs), constraint.keyNames...)
 	switch {
 	case len(constraint.FkDelSetCols) > 0:
 		return key, sqlerror.NewUnsupported("ON DELETE SET with a list of columns")
@@ -99,11 +103,14 @@ func (s *statement) newForeignKey(child, parent *catalog.Table, constraint table
 	if err != nil {
 		return key, err
 	}
-	key.ParentColumns, err = findParentColumns(parent, listNames(constraint.PkAttrs))
+	key.ParentColumns, err = findParentColumns(parent, syntaxtree.ListNames(constraint.PkAttrs))
 	if err != nil {
 		return key, err
 	}
-	return key, checkKeyTypes(child, parent, &key)
+	if err := checkKeyTypes(child, parent, &key); err != nil {
+		return key, err
+	}
+	return key, s.checkKeyIsConvertible(child, parent, &key)
 }
 
 func newDuplicateConstraintError(table *catalog.Table, name string) error {
@@ -147,7 +154,7 @@ func (s *statement) validateForeignKey(tableName, keyName string, isEnforced boo
 	reference := &catalog.Reference{ForeignKey: child.FindForeignKey(keyName), Child: child}
 	reference.Parent, _ = s.schema.GetTable(reference.ParentName)
 	if !isEnforced {
-		if mayHaveRows, err := s.dependOnRows(child); !mayHaveRows || err != nil {
+		if mayHaveRows, err := s.dependOnRows(child, reference.Parent); !mayHaveRows || err != nil {
 			return err
 		}
 		if _, err := s.dependOnRows(reference.Parent); err != nil {
@@ -210,6 +217,9 @@ func (s *statement) dropDanglingForeignKeys(behavior pg.DropBehavior) error {
 func (s *statement) listTruncatedTables(node *pg.TruncateStmt) (tables []*catalog.Table, err error) {
 	for _, relation := range node.Relations {
 		table, err := s.findTable(relation.GetRangeVar(), catalog.Truncate)
+		if err == nil {
+			err = table.CheckNotMaterialized("truncate")
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -236,17 +246,21 @@ func (s *statement) listTruncatedTables(node *pg.TruncateStmt) (tables []*catalo
 	return tables, nil
 }
 
-// keepOwnForeignKeys drops and returns the foreign keys to other tables of a table that is restored alone, under name.
-func keepOwnForeignKeys(table *catalog.Table, name string) (omitted []catalog.ForeignKey) {
-	var kept []catalog.ForeignKey
-	for _, key := range table.ForeignKeys {
-		if key.ParentName == table.GetKey() {
-			key.ParentName = catalog.JoinName(table.Schema, name)
-			kept = append(kept, key)
-		} else {
-			omitted = append(omitted, key)
+// ValidateReplacement makes next replace its table, and checks its foreign keys.
+func (t *Transaction) ValidateReplacement(next *catalog.Table) error {
+	current, found := t.schema.GetTable(next.GetKey())
+	if !found || current.ID != next.ID {
+		return NewImportTableChangedError(next.Name)
+	}
+	t.replaceTable(current, next.Clone(), false)
+	s := &statement{Transaction: t}
+	for _, key := range next.ForeignKeys {
+		if _, found := t.schema.GetTable(key.ParentName); !found {
+			return NewImportTableChangedError(next.Name)
+		}
+		if err := s.validateForeignKey(next.GetKey(), key.Name, true); err != nil {
+			return err
 		}
 	}
-	table.ForeignKeys = kept
-	return omitted
+	return nil
 }

@@ -14,16 +14,14 @@ import (
 // numberRanks orders the families of numbers by their implicit casts. The integers have rank 0.
 var numberRanks = map[types.Kind]int{types.KindNumeric: 1, types.KindFloat4: 2, types.KindFloat8: 2}
 
-// checkKeysAreConvertible refuses, like PostgreSQL, a child whose type has no implicit cast to its parent's. ALTER TABLE
-// does not call it, because that is how a dump restores such a key of an existing table.
-func checkKeysAreConvertible(references []*catalog.Reference) error {
-	for _, reference := range references {
-		for i, position := range reference.Columns {
-			child, parent := &reference.Child.Columns[position], &reference.Parent.Columns[reference.ParentColumns[i]]
-			if numberRanks[child.Type.Kind] > numberRanks[parent.Type.Kind] {
-				return sqlerror.Newf(pgerrcode.DatatypeMismatch, `foreign key constraint "%s" cannot convert "%s" of type %s to the type %s of "%s"`,
-					reference.Name, child.Name, child.Type, parent.Type, parent.Name)
-			}
+// checkKeyIsConvertible refuses, like PostgreSQL, a child whose type has no implicit cast to its parent's. Earlier releases
+// accepted such a key, so a dump may have one.
+func (s *statement) checkKeyIsConvertible(childTable, parentTable *catalog.Table, key *catalog.ForeignKey) error {
+	for i, position := range key.Columns {
+		child, parent := &childTable.Columns[position], &parentTable.Columns[key.ParentColumns[i]]
+		if numberRanks[child.Type.Kind] > numberRanks[parent.Type.Kind] && !s.acceptDumpedConstraint(key.Name) {
+			return sqlerror.Newf(pgerrcode.DatatypeMismatch, `foreign key constraint "%s" cannot convert "%s" of type %s to the type %s of "%s"`,
+				key.Name, child.Name, child.Type, parent.Type, parent.Name)
 		}
 	}
 	return nil

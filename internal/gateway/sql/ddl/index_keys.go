@@ -16,21 +16,21 @@ import (
 
 // newIndex returns the index that node declares, and the names of its columns for a default name.
 func (s *statement) newIndex(table *catalog.Table, node *pg.IndexStmt) (index *catalog.Index, names []string, err error) {
-	index = &catalog.Index{Name: node.Idxname, Unique: node.Unique}
+	index = &catalog.Index{Name: node.Idxname, Unique: node.Unique, HasEqualNulls: node.NullsNotDistinct, IsInverted: node.AccessMethod == catalog.InvertedMethod}
 	if err := s.checkEnumCasts(table, &pg.Node{Node: &pg.Node_IndexStmt{IndexStmt: node}}); err != nil {
 		return nil, nil, err
 	}
 	var totals expr.StoredTotals
-	isLegacy := s.isLegacyDefinition(table, &pg.Node{Node: &pg.Node_IndexStmt{IndexStmt: node}}, catalog.FormatDefinitionKey(table.GetSchemaName(), table.Name, node.Idxname))
+	definer := s.newDefiner(catalog.FormatDefinitionKey(table.GetSchemaName(), table.Name, node.Idxname))
 	for _, element := range node.IndexParams {
-		key, name, err := s.newKeyColumn(table, element.GetIndexElem(), isLegacy, &totals)
+		key, name, err := newKeyColumn(definer, table, element.GetIndexElem(), index.IsInverted, &totals)
 		if err != nil {
 			return nil, nil, err
 		}
 		names = append(names, name)
 		// A repeated column changes neither order nor uniqueness.
 		isSameColumn := func(other catalog.KeyColumn) bool {
-			return other.Expression == key.Expression && other.Position == key.Position
+			return other.Expression == key.Expression && other.Position == key.Position && other.HasPathOperators == key.HasPathOperators
 		}
 		if !slices.ContainsFunc(index.KeyColumns, isSameColumn) {
 			index.KeyColumns = append(index.KeyColumns, key)
@@ -44,22 +44,28 @@ func (s *statement) newIndex(table *catalog.Table, node *pg.IndexStmt) (index *c
 	}
 	index.IncludeColumns, err = findColumns(table, names[len(node.IndexParams):])
 	if err == nil && node.WhereClause != nil {
-		index.Predicate, err = planner.DefineIndexExpression(s.evaluation, node.WhereClause, table, true, isLegacy, &totals)
+		index.Predicate, err = definer.DefineIndexExpression(node.WhereClause, table, true, &totals)
 	}
-	if err == nil && isLegacy {
-		err = s.refuseHostZone(table, index)
+	if err == nil && s.isListedAsLegacy(table.FormatHostZoneKey(index.Name)) {
+		for _, expression := range index.ListExpressions() {
+			table.RefuseHostZone(expression)
+		}
 	}
 	return index, names, err
 }
 
-func (s *statement) newKeyColumn(table *catalog.Table, element *pg.IndexElem, isLegacy bool, totals *expr.StoredTotals) (key catalog.KeyColumn, name string, err error) {
+func newKeyColumn(definer planner.Definer, table *catalog.Table, element *pg.IndexElem, isInverted bool, totals *expr.StoredTotals) (key catalog.KeyColumn, name string, err error) {
 	node := cmp.Or(element.Expr, pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(element.Name)}, -1))
-	key.Expression, err = planner.DefineIndexExpression(s.evaluation, node, table, false, isLegacy, totals)
+	key.Expression, err = definer.DefineIndexExpression(node, table, false, totals)
 	if err != nil {
 		return key, "", err
 	}
 	if position, isColumn := key.Expression.Tree.GetColumn(); isColumn {
 		key = catalog.KeyColumn{Position: position}
+	}
+	if isInverted {
+		err = applyInvertedOperatorClass(&key, table.GetKeyType(key), element.Opclass)
+		return key, planner.GetIndexKeyName(node), err
 	}
 	key.Descending = element.Ordering == pg.SortByDir_SORTBY_DESC
 	key.NullsFirst = element.NullsOrdering == pg.SortByNulls_SORTBY_NULLS_FIRST ||
@@ -76,11 +82,11 @@ func hasIndexExpressionOn(index *catalog.Index, position int) bool {
 func (s *statement) redefineIndexExpressions(table, next *catalog.Table, index *catalog.Index) error {
 	var totals expr.StoredTotals
 	return index.EditExpressions(func(expression *catalog.IndexExpression, isPredicate bool) error {
-		node, err := planner.ParseForTypeChange(s.evaluation, expression.Text, table)
+		node, err := planner.ParseForTypeChange(s.evaluation, expression.Definition, table)
 		if err != nil {
 			return err
 		}
-		redefined, err := planner.DefineIndexExpression(s.evaluation, node, next, isPredicate, !expression.IsRevised, &totals)
+		redefined, err := s.newRedefiner(expression.Definition).DefineIndexExpression(node, next, isPredicate, &totals)
 		if err != nil {
 			return err
 		}

@@ -4,24 +4,22 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"log/slog"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"ordex.invalid/ordex.git/internal/api/metapb"
-	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/bulk"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
-const (
-	cleanupInterval = 5 * time.Second
-	// statementJobTimeout ends a job that runs within one statement, after its gateway has died.
-	statementJobTimeout = 15 * time.Second
-)
+// statementJobTimeout ends a job that runs within one statement, after its gateway has died.
+const statementJobTimeout = 15 * time.Second
 
-// runJob runs a job that cannot be resumed. Unless run fails, it ends the job.
-func (m *Manager) runJob(ctx context.Context, definition *metapb.Job, run func(bulk.Job) error) error {
+// RunJob runs a job that cannot be resumed. Unless run fails, it ends the job.
+func (m *Manager) RunJob(ctx context.Context, definition *metapb.Job, run func(bulk.Job) error) error {
 	definition.Key, definition.TimeoutSeconds = rand.Text(), uint32(statementJobTimeout.Seconds())
 	running, err := m.jobs.BeginJob(ctx, definition)
 	if err != nil {
@@ -34,12 +32,12 @@ func (m *Manager) runJob(ctx context.Context, definition *metapb.Job, run func(b
 	return nil
 }
 
-// commitJobChange commits the change that build derives from a fresh snapshot, provided that the job is open,
+// CommitJobChange commits the change that build derives from a fresh snapshot, provided that the job is open,
 // and puts the job in state. It starts again if another change comes first.
-func (m *Manager) commitJobChange(ctx context.Context, open bulk.Job, state metapb.JobState,
+func (m *Manager) CommitJobChange(ctx context.Context, open bulk.Job, state metapb.JobState,
 	build func(*kv.Reader, *catalog.Catalog) (*metapb.CatalogChange, error)) (err error) {
 	for isCommitted := false; !isCommitted && err == nil; {
-		err = m.withSnapshot(ctx, func(reader *kv.Reader) error {
+		err = m.WithSnapshot(ctx, func(reader *kv.Reader) error {
 			schema, err := m.LoadCatalog(reader.Snapshot())
 			if err != nil {
 				return err
@@ -55,20 +53,12 @@ func (m *Manager) commitJobChange(ctx context.Context, open bulk.Job, state meta
 	return err
 }
 
-// RunCleanup removes what the jobs and schema changes of dead clients and gateways left, until ctx ends.
-func (m *Manager) RunCleanup(ctx context.Context) {
-	var tracker bulk.IdleTracker
-	for range wait.Tick(ctx, cleanupInterval) {
-		jobs, err := m.jobs.ListJobs(ctx)
-		if err == nil {
-			tracker.FailAbandonedJobs(ctx, m.jobs, jobs, cleanupInterval)
-			err = errors.Join(m.removeAbandonedFences(ctx), m.removeUnusedFenceEntries(ctx), m.removeAbandonedIndexes(ctx, jobs), m.failImportsWithoutTable(ctx, jobs))
-		}
-		if err != nil && ctx.Err() == nil {
-			slog.Warn("cannot remove abandoned jobs and indexes", "error", err)
-		}
-	}
+// RemoveAbandonedChanges removes what the schema changes of dead gateways left. jobs has all open jobs.
+func (m *Manager) RemoveAbandonedChanges(ctx context.Context, jobs []*metapb.Job) error {
+	return errors.Join(m.removeAbandonedWriteBarriers(ctx), m.removeSequenceLockEntries(ctx), m.removeAbandonedIndexes(ctx, jobs))
 }
 
-// ListJobs returns the open jobs, and the latest that have ended.
-func (m *Manager) ListJobs(ctx context.Context) ([]*metapb.Job, error) { return m.jobs.ListJobs(ctx) }
+// NewImportTableChangedError reports that an import can no longer replace its table.
+func NewImportTableChangedError(tableName string) error {
+	return sqlerror.Newf(pgerrcode.ObjectNotInPrerequisiteState, `table "%s" was altered, truncated or dropped during the import`, tableName)
+}

@@ -14,14 +14,14 @@
 //
 // Any other change that relies on the rows, such as an index or a constraint inside a larger
 // transaction, reads them at a snapshot, and its commit is refused if the table was written since. So that
-// it is not, the transaction first locks the table against writers (table_lock.go). A transaction with several
-// statements also locks every table whose writers its commit would invalidate.
+// it is not, the transaction first locks the table against writers (table_lock.go). It also locks every table whose
+// open writers its commit would invalidate, and every sequence that it alters (sequence_lock.go).
 //
 // A rollback removes its building indexes. Those of a gateway that died are removed by any other,
 // once the GC watermark has passed the snapshot that their transaction had pinned, or their job has ended.
 // A pending constraint is removed as soon as meta regards its gateway as dead.
 //
-// Imports, backups and restores are here too, since they read or replace whole tables.
+// Package roles has the statements about roles and privileges, and package jobs has imports, backups and restores.
 package ddl
 
 import (
@@ -41,18 +41,24 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/exec"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/objectlock"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 )
 
-// idCounterName is the counter of table, index, object and sequence IDs.
-const idCounterName = "catalog_id"
+// IDCounterName is the counter of table, index, object and sequence IDs.
+const IDCounterName = metapb.CatalogIDCounter
 
 // Manager decodes and changes the catalog for all sessions of a gateway.
 type Manager struct {
-	client  *kv.Client
-	pool    *exec.MemoryPool
-	jobs    *bulk.Client
-	buffers batchBuffers
-	latest  atomic.Pointer[catalog.Catalog]
+	pastCatalogs pastCatalogCache
+
+	// Locks has the gateway's locks of tables and sequences.
+	Locks *objectlock.Manager
+
+	client *kv.Client
+	pool   *exec.MemoryPool
+	jobs   *bulk.Client
+	latest atomic.Pointer[catalog.Catalog]
 	// decodeMutex keeps the sessions that meet a new version together from each decoding a copy. It guards
 	// previous, the last catalog other than latest that was used.
 	decodeMutex sync.Mutex
@@ -65,18 +71,33 @@ type Manager struct {
 
 // NewManager returns a manager whose scans draw on pool.
 func NewManager(client *kv.Client, pool *exec.MemoryPool) *Manager {
-	manager := &Manager{client: client, pool: pool, jobs: bulk.NewClient(client.Cluster)}
+	manager := &Manager{Locks: objectlock.NewManager(client), client: client, pool: pool, jobs: bulk.NewClient(client.Cluster)}
 	manager.latest.Store(catalog.New(0, nil))
 	return manager
 }
 
 // LoadCatalog returns the catalog of snapshot. It decodes only the tables that have changed.
 func (m *Manager) LoadCatalog(snapshot *kv.Snapshot) (*catalog.Catalog, error) {
+	if snapshot.PresentCatalog != nil {
+		return m.loadPastCatalog(snapshot)
+	}
 	return m.DecodeCatalog(snapshot.Catalog)
 }
 
 // GetLatestCatalog returns the newest catalog that has been loaded.
 func (m *Manager) GetLatestCatalog() *catalog.Catalog { return m.latest.Load() }
+
+// DecodeArchivedCatalog decodes a catalog that may be of another cluster, and so must not meet the cached ones.
+func DecodeArchivedCatalog(source *feed.Catalog) (*catalog.Catalog, error) {
+	return NewCatalogDecoder()(source)
+}
+
+// NewCatalogDecoder returns a DecodeCatalog with a cache of its own.
+func NewCatalogDecoder() func(*feed.Catalog) (*catalog.Catalog, error) {
+	var decoder Manager
+	decoder.latest.Store(catalog.New(0, nil))
+	return decoder.DecodeCatalog
+}
 
 // DecodeCatalog is LoadCatalog for the catalog of any view.
 func (m *Manager) DecodeCatalog(source *feed.Catalog) (*catalog.Catalog, error) {
@@ -105,12 +126,13 @@ func (m *Manager) DecodeCatalog(source *feed.Catalog) (*catalog.Catalog, error) 
 				return nil, err
 			}
 			if table, isTable := entry.(*catalog.Table); isTable {
-				table.OldestWritableVersion = stored.OldestWritableVersion
+				table.OldestWritableVersion, table.IsUnverified = stored.OldestWritableVersion, stored.IsUnverified
 			}
 		}
 		entries = append(entries, entry)
 	}
 	result, renamedTableIDs := renameAmbiguousSequences(catalog.NewFromEntries(source.Version, entries))
+	planner.MigrateCatalog(result)
 	m.previous = result
 	if result.Version > latest.Version {
 		m.previous, m.renamedTableIDs = m.latest.Swap(result), renamedTableIDs
@@ -119,12 +141,13 @@ func (m *Manager) DecodeCatalog(source *feed.Catalog) (*catalog.Catalog, error) 
 }
 
 func (m *Manager) reserveID(ctx context.Context) (uint32, error) {
-	id, err := m.client.ReserveCounter(ctx, idCounterName, 1)
+	id, err := m.client.ReserveCounter(ctx, IDCounterName, 1)
 	return uint32(id), err
 }
 
-func (m *Manager) reserveIDs(ctx context.Context, count int) ([]uint32, error) {
-	first, err := m.client.ReserveCounter(ctx, idCounterName, uint64(count))
+// ReserveIDs returns count unused IDs.
+func (m *Manager) ReserveIDs(ctx context.Context, count int) ([]uint32, error) {
+	first, err := m.client.ReserveCounter(ctx, IDCounterName, uint64(count))
 	ids := make([]uint32, count)
 	for i := range ids {
 		ids[i] = uint32(first) + uint32(i)
@@ -132,8 +155,8 @@ func (m *Manager) reserveIDs(ctx context.Context, count int) ([]uint32, error) {
 	return ids, err
 }
 
-// withSnapshot calls use with a reader at a fresh snapshot.
-func (m *Manager) withSnapshot(ctx context.Context, use func(*kv.Reader) error) error {
+// WithSnapshot calls use with a reader at a fresh snapshot.
+func (m *Manager) WithSnapshot(ctx context.Context, use func(*kv.Reader) error) error {
 	reader := m.client.NewReader()
 	defer reader.End()
 	if err := reader.Begin(ctx); err != nil {
@@ -142,12 +165,12 @@ func (m *Manager) withSnapshot(ctx context.Context, use func(*kv.Reader) error) 
 	return use(reader)
 }
 
-// commitChange commits, on its own, the change that build derives from a fresh snapshot. It starts
+// CommitChange commits, on its own, the change that build derives from a fresh snapshot. It starts
 // again if another change comes first. build returns nil if there is nothing to change.
-func (m *Manager) commitChange(ctx context.Context, build func(*kv.Snapshot) (*metapb.CatalogChange, error)) error {
+func (m *Manager) CommitChange(ctx context.Context, build func(*kv.Snapshot) (*metapb.CatalogChange, error)) error {
 	for {
 		isConflict := false
-		err := m.withSnapshot(ctx, func(reader *kv.Reader) error {
+		err := m.WithSnapshot(ctx, func(reader *kv.Reader) error {
 			change, err := build(reader.Snapshot())
 			if change == nil || err != nil {
 				return err
@@ -176,17 +199,13 @@ type tableEdit struct {
 	keepsWriters bool
 	// isFirstStep refuses a table or column that was renamed since the statement resolved it. A retry resolves the names again.
 	isFirstStep bool
-	// waiter is nil for an edit that gives errTableLocked in place of a wait for the table's lock.
-	waiter LockWaiter
+	// hasLock is false for an edit that gives errTableLocked in place of a wait for the table's lock.
+	hasLock bool
 }
 
 // buildEditChange returns the change that applies edit to the version of target at snapshot, which may have another name.
-func (m *Manager) buildEditChange(ctx context.Context, snapshot *kv.Snapshot, target *catalog.Table, edit tableEdit) (*metapb.CatalogChange, error) {
-	if edit.waiter != nil {
-		if _, err := waitForTableLock(ctx, edit.waiter, snapshot, target.ID); err != nil {
-			return nil, err
-		}
-	} else if isTableLocked(snapshot.Catalog.GetTable(target.ID)) {
+func (m *Manager) buildEditChange(snapshot *kv.Snapshot, target *catalog.Table, edit tableEdit) (*metapb.CatalogChange, error) {
+	if !edit.hasLock && m.isTableLocked(target.ID) {
 		return nil, errTableLocked
 	}
 	schema, err := m.LoadCatalog(snapshot)
@@ -195,15 +214,15 @@ func (m *Manager) buildEditChange(ctx context.Context, snapshot *kv.Snapshot, ta
 	}
 	current, found := schema.GetEntry(target.ID).(*catalog.Table)
 	if !found || edit.isFirstStep && !keepsNames(target, current) {
-		return nil, newConcurrentChangeError(target)
+		return nil, NewConcurrentChangeError(target)
 	}
 	next := current.Clone()
 	if err := edit.apply(schema, next); err != nil {
 		return nil, err
 	}
-	tableChange, err := newTableChange(current, next, edit.keepsWriters)
+	tableChange, err := NewTableChange(current, next, edit.keepsWriters)
 	change := &metapb.CatalogChange{Tables: []*metapb.TableChange{tableChange}}
-	m.guardNames(change, listAddedNames(change, []catalog.Entry{current}))
+	GuardAddedNames(change, []catalog.Entry{current})
 	return change, err
 }
 
@@ -215,23 +234,24 @@ func keepsNames(previous, next *catalog.Table) bool {
 
 // editTable commits edit on the current version of target.
 func (m *Manager) editTable(ctx context.Context, target *catalog.Table, edit tableEdit) error {
-	return m.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
-		return m.buildEditChange(ctx, snapshot, target, edit)
+	return m.CommitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
+		return m.buildEditChange(snapshot, target, edit)
 	})
 }
 
-// editUnlockedTable is editTable for a step of the statement. It waits while another transaction has locked target.
+// editUnlockedTable is editTable for a step of the statement. It locks target only for that step.
 func (s *statement) editUnlockedTable(target *catalog.Table, edit tableEdit) error {
-	edit.waiter = s.host
-	return s.manager.editTable(s.ctx, target, edit)
+	edit.hasLock = true
+	return commitWithTableLock(s.ctx, s.host, target.ID, edit.keepsWriters, func() error { return s.manager.editTable(s.ctx, target, edit) })
 }
 
-func newConcurrentChangeError(entry catalog.Entry) error {
+// NewConcurrentChangeError returns the 40001 of a change that is based on an outdated version of entry.
+func NewConcurrentChangeError(entry catalog.Entry) error {
 	return sqlerror.Newf(pgerrcode.SerializationFailure, `%s "%s" was changed by a concurrent transaction`, entry.GetKind(), entry.GetName())
 }
 
-// newTableChange returns the change from previous, nil for a new table, to next, nil for a dropped one.
-func newTableChange(previous, next *catalog.Table, keepsWriters bool) (*metapb.TableChange, error) {
+// NewTableChange returns the change from previous, nil for a new table, to next, nil for a dropped one.
+func NewTableChange(previous, next *catalog.Table, keepsWriters bool) (*metapb.TableChange, error) {
 	change := &metapb.TableChange{}
 	if previous != nil {
 		change.TableId, change.ExpectedVersion = previous.ID, previous.Version
@@ -279,7 +299,7 @@ func (m *Manager) removeAbandonedIndexes(ctx context.Context, jobs []*metapb.Job
 // errTableLocked if it has left those of a locked table.
 func (m *Manager) removeBuildingIndexes(ctx context.Context, isSelected func(*kv.Snapshot, *catalog.Index) bool) error {
 	var lockError error
-	err := m.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
+	err := m.CommitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
 		var changes []*metapb.TableChange
 		var errs error
 		lockError = nil
@@ -298,14 +318,15 @@ func (m *Manager) removeBuildingIndexes(ctx context.Context, isSelected func(*kv
 			if len(next.Indexes) == len(previous.Indexes) {
 				continue
 			}
-			if isTableLocked(stored) {
+			if m.isTableLocked(stored.Id) {
 				lockError = errTableLocked
 				continue
 			}
 			if len(next.Indexes) == 0 {
 				next = nil
 			}
-			change, err := newTableChange(previous, next, false)
+			// An open writer may still add entries to the index, whose ranges outlast its snapshot.
+			change, err := NewTableChange(previous, next, true)
 			changes, errs = append(changes, change), errors.Join(errs, err)
 		}
 		if len(changes) == 0 {

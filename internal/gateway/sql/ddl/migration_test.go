@@ -30,8 +30,9 @@ func testMigrationsUnderWrites(t *testing.T, writer, migrator *sqltest.Client) {
 	migrator.Expect("SELECT sum(a) FROM live", strconv.Itoa(5000+updateCount))
 
 	// A rewrite must not lose a write that it has not copied.
-	migrator.MustRun(beginWithFixedSnapshot + "ALTER TABLE live ALTER a TYPE numeric")
+	migrator.MustRun(beginWithFixedSnapshot)
 	writer.MustRun("INSERT INTO live VALUES (0, 1, 1)")
+	migrator.MustRun("ALTER TABLE live ALTER a TYPE numeric")
 	migrator.Expect("COMMIT", "ERROR 40001")
 	migrator.Expect("SELECT count(*) FROM live", "5001")
 }

@@ -12,31 +12,19 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
 const maxNameBytes = catalog.MaxNameBytes
 
-// formatEnumName turns the name of a parser constant, such as OBJECT_FOREIGN_TABLE, into SQL words.
-func formatEnumName(name, prefix string) string {
-	return strings.ReplaceAll(strings.TrimPrefix(name, prefix), "_", " ")
-}
-
-func listNames(nodes []*pg.Node) []string {
-	names := make([]string, len(nodes))
-	for i, node := range nodes {
-		names[i] = node.GetString_().GetSval()
-	}
-	return names
-}
-
-// chooseName returns PostgreSQL's default name, table_columns_suffix, with a number if that is taken. parts has the table and
+// ChooseName returns PostgreSQL's default name, table_columns_suffix, with a number if that is taken. parts has the table and
 // then the columns. The longer of those two is shortened first.
-func chooseName(parts []string, suffix string, isTaken func(string) bool) string {
+func ChooseName(parts []string, suffix string, isTaken func(string) bool) string {
 	columns := strings.Join(parts[1:], "_")
 	return chooseNumberedName(suffix, isTaken, func(maxBytes int) string { return catalog.FormatNameStem(parts[0], columns, maxBytes) })
 }
 
-// chooseDerivedName is chooseName, but shortens the end. Stored descriptors depend on the names that it derives for their sequences.
+// chooseDerivedName is ChooseName, but shortens the end. Stored descriptors depend on the names that it derives for their sequences.
 func chooseDerivedName(parts []string, suffix string, isTaken func(string) bool) string {
 	return chooseNumberedName(suffix, isTaken, func(maxBytes int) string { return catalog.TruncateName(strings.Join(parts, "_"), maxBytes) })
 }
@@ -56,7 +44,7 @@ func numberRepeatedNames(names []string) (result []string) {
 // chooseConstraintName also avoids the names of the constraints of other tables in the schema, as PostgreSQL does.
 func (s *statement) chooseConstraintName(table *catalog.Table, columnNames []string, suffix string) string {
 	tables := s.schema.ListTables()
-	return chooseName(append([]string{table.Name}, columnNames...), suffix, func(name string) bool {
+	return ChooseName(append([]string{table.Name}, columnNames...), suffix, func(name string) bool {
 		return isConstraintNameTaken(table, name) || slices.ContainsFunc(tables, func(other *catalog.Table) bool {
 			return other.ID != table.ID && other.Schema == table.Schema && (other.FindCheck(name) != nil || other.FindForeignKey(name) != nil)
 		})
@@ -95,9 +83,9 @@ func convertObjectName(node *pg.Node) (*pg.RangeVar, error) {
 	case *pg.Node_RangeVar:
 		return name.RangeVar, catalog.CheckDatabase(name.RangeVar.Catalogname)
 	case *pg.Node_TypeName:
-		return convertQualifiedName(listNames(name.TypeName.Names))
+		return convertQualifiedName(syntaxtree.ListNames(name.TypeName.Names))
 	case *pg.Node_List:
-		return convertQualifiedName(listNames(name.List.Items))
+		return convertQualifiedName(syntaxtree.ListNames(name.List.Items))
 	}
 	return &pg.RangeVar{Relname: node.GetString_().GetSval()}, nil
 }
@@ -112,8 +100,9 @@ func wrapName(relation *pg.RangeVar, object *pg.Node) *pg.Node {
 
 // entryKinds has the kinds that DROP, RENAME, SET SCHEMA, OWNER TO and COMMENT treat alike.
 var entryKinds = map[pg.ObjectType]catalog.Kind{
-	pg.ObjectType_OBJECT_TABLE: catalog.KindTable, pg.ObjectType_OBJECT_VIEW: catalog.KindView, pg.ObjectType_OBJECT_SEQUENCE: catalog.KindSequence,
-	pg.ObjectType_OBJECT_TYPE: catalog.KindType, pg.ObjectType_OBJECT_SCHEMA: catalog.KindSchema,
+	pg.ObjectType_OBJECT_MATVIEW: catalog.KindMaterializedView,
+	pg.ObjectType_OBJECT_TABLE:   catalog.KindTable, pg.ObjectType_OBJECT_VIEW: catalog.KindView, pg.ObjectType_OBJECT_SEQUENCE: catalog.KindSequence,
+	pg.ObjectType_OBJECT_TYPE: catalog.KindType, pg.ObjectType_OBJECT_SCHEMA: catalog.KindSchema, pg.ObjectType_OBJECT_PUBLICATION: catalog.KindPublication,
 }
 
 // requireOwned follows the lookup of an entry that a statement changes. Every resolve method calls it, so a schema
@@ -148,7 +137,7 @@ func (t *Transaction) findEntry(kind catalog.Kind, node *pg.Node) (catalog.Entry
 		return nil, err
 	}
 	fullName := t.schema.ResolveName(kind, name.Schemaname, name.Relname)
-	if table, isTable := t.schema.GetTable(fullName); isTable && kind == catalog.KindTable {
+	if table, isTable := t.schema.GetTable(fullName); isTable && kind == table.GetKind() {
 		return table, nil
 	}
 	switch object := t.schema.FindObject(kind, fullName); {
@@ -166,7 +155,7 @@ func (t *Transaction) findEntry(kind catalog.Kind, node *pg.Node) (catalog.Entry
 func (t *Transaction) resolveAlteredEntry(objectType pg.ObjectType, node *pg.Node) (catalog.Entry, error) {
 	kind, isKnown := entryKinds[objectType]
 	if !isKnown {
-		return nil, sqlerror.NewUnsupported("ALTER " + formatEnumName(objectType.String(), "OBJECT_"))
+		return nil, sqlerror.NewUnsupported("ALTER " + syntaxtree.FormatEnumName(objectType.String(), "OBJECT_"))
 	}
 	name, err := convertObjectName(node)
 	if err != nil || kind != catalog.KindTable {

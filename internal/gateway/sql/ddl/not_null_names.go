@@ -3,13 +3,8 @@ package ddl
 import (
 	"slices"
 
-	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
-
-func (s *statement) storesNotNullNames() bool {
-	return s.manager.client.Node.GetClusterVersion() >= version.Integrity
-}
 
 // applyNotNullNames follows the changes of a statement to the table with tableID. previous is nil for a new table.
 func (s *statement) applyNotNullNames(previous *catalog.Table, tableID uint32) {
@@ -30,13 +25,13 @@ func (s *statement) nameNotNulls(previous, next *catalog.Table) (hasChanged bool
 		isNew := column.NotNullName == "" && !wasNotNull
 		isShadowed := column.NotNullName != "" && (next.HasConstraintName(column.NotNullName) ||
 			wasNotNull && previous.Columns[position].NotNullName == column.NotNullName && previous.HasConstraintName(column.NotNullName))
-		if !column.NotNull || column.Hidden || !isNew && !isShadowed || !s.storesNotNullNames() {
+		if !column.NotNull || column.Hidden || !isNew && !isShadowed {
 			continue
 		}
 		if takenNames == nil {
 			takenNames = s.schema.CollectConstraintNames(next)
 		}
-		column.NotNullName = chooseName([]string{next.Name, column.Name}, catalog.NotNullSuffix, func(name string) bool { return takenNames[name] || next.HasConstraintName(name) })
+		column.NotNullName = ChooseName([]string{next.Name, column.Name}, catalog.NotNullSuffix, func(name string) bool { return takenNames[name] || next.HasConstraintName(name) })
 		takenNames[column.NotNullName] = true
 	}
 	return takenNames != nil
@@ -47,7 +42,7 @@ func (s *statement) nameNotNulls(previous, next *catalog.Table) (hasChanged bool
 func findUnnamedNotNull(table *catalog.Table, name string) *catalog.Column {
 	position := slices.IndexFunc(table.Columns, func(column catalog.Column) bool {
 		return column.NotNull && !column.Hidden && column.NotNullName == "" &&
-			chooseName([]string{table.Name, column.Name}, catalog.NotNullSuffix, func(string) bool { return false }) == name
+			ChooseName([]string{table.Name, column.Name}, catalog.NotNullSuffix, func(string) bool { return false }) == name
 	})
 	if position < 0 || table.HasConstraintName(name) || table.FindNotNullColumn(name) != nil {
 		return nil

@@ -18,6 +18,11 @@ type objectChange struct {
 	committed, working *catalog.Object
 }
 
+// NewObjectChange returns the change from previous, nil for a new object, to next.
+func NewObjectChange(previous, next *catalog.Object) (*metapb.TableChange, error) {
+	return objectChange{previous, next}.encode()
+}
+
 func (c objectChange) encode() (change *metapb.TableChange, err error) {
 	change = &metapb.TableChange{TableId: cmp.Or(c.committed, c.working).ID}
 	if c.committed != nil {
@@ -74,7 +79,9 @@ func (t *Transaction) replaceEntry(previous, next catalog.Entry) {
 }
 
 // newPrivateVersion returns a catalog version that no other has, so that cached plans do not mix them.
-func (t *Transaction) newPrivateVersion() uint64 { return 1<<63 | t.manager.privateVersionCount.Add(1) }
+func (t *Transaction) newPrivateVersion() uint64 { return t.manager.newPrivateVersion() }
+
+func (m *Manager) newPrivateVersion() uint64 { return 1<<63 | m.privateVersionCount.Add(1) }
 
 // setEntry changes the private catalog. entry is nil to remove the one with the ID.
 func (t *Transaction) setEntry(id uint32, entry catalog.Entry) {
@@ -85,13 +92,14 @@ func (t *Transaction) setEntry(id uint32, entry catalog.Entry) {
 // that this transaction and one that drops or changes that entry without knowing of the dependency cannot both commit.
 // required_objects.go has the exceptions.
 func (t *Transaction) putEntry(entry catalog.Entry) {
+	t.manager.ChooseFormat(entry)
 	var previousIDs []uint32
 	if previous := t.schema.GetEntry(entry.GetID()); previous != nil {
 		previousIDs = listRequiredIDs(t.schema, previous)
 	}
 	t.setEntry(entry.GetID(), entry)
 	for _, id := range listRequiredIDs(t.schema, entry) {
-		if required := t.schema.GetEntry(id); required != nil && !slices.Contains(previousIDs, id) && id != catalog.AdministratorID && !t.isUsedAtCommit(entry, required) {
+		if required := t.schema.GetEntry(id); required != nil && !slices.Contains(previousIDs, id) && id != catalog.AdministratorID && !isUsedAtCommit(entry, required) {
 			t.replaceEntry(required, catalog.CloneEntry(required))
 		}
 	}
@@ -135,7 +143,7 @@ func (s *statement) newProperties(kind catalog.Kind, name *pg.RangeVar) (propert
 		err = s.checkTypeNamespace(kind, properties.GetSchemaName(), name.Relname)
 	}
 	if err == nil && kind != catalog.KindRole {
-		err = s.assignOwnership(kind, &properties)
+		err = s.getRoles().AssignOwnership(kind, &properties)
 	}
 	return properties, err
 }

@@ -31,6 +31,10 @@ func TestObjectsAcrossGateways(t *testing.T) {
 					second.Expect(change, "SET\nERROR 55P03")
 					first.Expect("COMMIT", "COMMIT")
 					second.Expect(change, "SET\nERROR 42703")
+				} else if strings.Contains(statements[index], "VIEW") {
+					second.Expect(change, "SET\nERROR 55P03")
+					first.Expect("COMMIT", "COMMIT")
+					second.Expect(change, "SET\nERROR 2BP01")
 				} else {
 					second.MustRun(statements[1-index])
 					first.Expect("COMMIT", "ERROR 40001")

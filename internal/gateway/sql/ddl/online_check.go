@@ -8,7 +8,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
-	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
@@ -16,7 +15,7 @@ import (
 
 // checkBuild adds a constraint to a table that other transactions may be writing, without blocking them:
 //
-//  1. A pending CHECK constraint is committed. Writers of older table versions can no longer commit, so
+//  1. A pending CHECK constraint is committed once the open writers have ended. Those of older table versions cannot commit, so
 //     every later commit enforces it.
 //  2. The rows are checked at a later snapshot.
 //  3. The constraint is published or, after a failure, removed.
@@ -42,7 +41,7 @@ func (s *statement) setNotNullOnline(table *catalog.Table, position int) error {
 	return s.buildCheck(table, checkBuild{
 		add: func(current *catalog.Table) (*catalog.Check, error) {
 			if current.Columns[position].IsDropped {
-				return nil, newConcurrentChangeError(current)
+				return nil, NewConcurrentChangeError(current)
 			}
 			condition, err := parser.ParseExpression(formatNotNullTest(current.Columns[position].Name))
 			if err != nil {
@@ -66,7 +65,7 @@ func formatNotNullTest(columnName string) string {
 // hasNotNullCheck reports whether a valid constraint proves that the column has no NULL.
 func hasNotNullCheck(table *catalog.Table, columnName string) bool {
 	return slices.ContainsFunc(table.Checks, func(check catalog.Check) bool {
-		return !check.IsNotValid && check.Expression == formatNotNullTest(columnName)
+		return !check.IsNotValid && table.FormatExpression(check.Expression) == formatNotNullTest(columnName)
 	})
 }
 
@@ -80,7 +79,7 @@ func newPendingCheckEdit(pending catalog.Check, change func(*catalog.Table, *cat
 	return tableEdit{keepsWriters: true, apply: func(_ *catalog.Catalog, current *catalog.Table) error {
 		check := current.FindCheck(pending.Name)
 		if check == nil || check.BuilderSnapshot != pending.BuilderSnapshot || check.Builder != pending.Builder {
-			return newConcurrentChangeError(current)
+			return NewConcurrentChangeError(current)
 		}
 		change(current, check)
 		return nil
@@ -96,16 +95,14 @@ func (s *statement) buildCheck(table *catalog.Table, build checkBuild) error {
 		check, err := build.add(current)
 		if err == nil {
 			check.IsNotValid, check.BuilderSnapshot = true, s.host.GetReader().Snapshot().Timestamp
-			if client := s.manager.client; client.Node.GetClusterVersion() >= version.Integrity {
-				check.Builder = catalog.CheckBuilder{TransactionID: s.host.GetWrites().GetID(), GatewayID: client.GetGatewayID()}
-			}
+			check.Builder = catalog.CheckBuilder{TransactionID: s.host.GetWrites().GetID(), GatewayID: s.manager.client.GetGatewayID()}
 			pending = *check
 		}
 		return err
 	}})
 	publication := newPendingCheckEdit(pending, build.publish)
 	if err == nil {
-		err = s.manager.withSnapshot(s.ctx, func(reader *kv.Reader) error { return s.validatePendingCheck(reader, table, publication) })
+		err = s.manager.WithSnapshot(s.ctx, func(reader *kv.Reader) error { return s.validatePendingCheck(reader, table, publication) })
 	}
 	if err == nil {
 		err = s.editUnlockedTable(table, publication)
@@ -133,7 +130,7 @@ func (s *statement) validatePendingCheck(reader *kv.Reader, table *catalog.Table
 	}
 	current, isFound := schema.GetEntry(table.ID).(*catalog.Table)
 	if !isFound {
-		return newConcurrentChangeError(table)
+		return NewConcurrentChangeError(table)
 	}
 	current = current.Clone()
 	if err := publication.apply(schema, current); err != nil {
@@ -156,13 +153,13 @@ func (s *statement) validateCheck(table *catalog.Table, name string) error {
 // removeAbandonedChecks removes the pending constraints whose statement has ended, or whose gateway is dead. A statement that
 // still runs would fail to publish its constraint.
 func (m *Manager) removeAbandonedChecks(ctx context.Context) error {
-	return m.withSnapshot(ctx, func(reader *kv.Reader) error {
+	return m.WithSnapshot(ctx, func(reader *kv.Reader) error {
 		schema, err := m.LoadCatalog(reader.Snapshot())
 		if err != nil {
 			return err
 		}
 		for _, table := range schema.ListTables() {
-			if isTableLocked(reader.Snapshot().Catalog.GetTable(table.ID)) {
+			if m.isTableLocked(table.ID) {
 				continue
 			}
 			for _, check := range table.Checks {

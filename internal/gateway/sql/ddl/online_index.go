@@ -15,7 +15,7 @@ import (
 // indexBuild adds an index to a table that other transactions may be writing, without blocking them:
 //
 //  1. A bulk job samples the table, and creates the index's ranges.
-//  2. The index is added in the building state. Writers of older table versions can no longer commit,
+//  2. The index is added in the building state once the open writers have ended. Those of older table versions cannot commit,
 //     so every later commit maintains the index.
 //  3. The table's stores read the rows at later snapshots. Their entries are attached as segments,
 //     beneath the entries and deletions of those commits.
@@ -23,22 +23,29 @@ import (
 //  5. The index is published.
 type indexBuild struct {
 	*statement
-	job   bulk.Job
-	table *catalog.Table
-	index *catalog.Index
+	locker Locker
+	job    bulk.Job
+	table  *catalog.Table
+	index  *catalog.Index
+	// replaced, unless it is nil, is the index that the last step drops.
+	replaced *catalog.Index
 }
 
 func (s *statement) buildIndexOnline(table *catalog.Table, index *catalog.Index, splitKeys [][]byte) error {
 	// A build can outlast the time for which a snapshot should be pinned.
 	s.host.UnpinSnapshot()
-	table = table.Clone()
-	table.Indexes = append(table.Indexes, index)
-	table.BuildLayouts()
-	definition := &metapb.Job{Kind: metapb.JobKind_JOB_KIND_INDEX, Description: index.Name, State: job.StateSampling, IndexIds: []uint32{index.ID}}
-	return s.manager.runJob(s.ctx, definition, func(running bulk.Job) error {
-		index.State, index.BuilderJobID = catalog.IndexBuilding, running.ID
-		s.buildingIndexIDs = append(s.buildingIndexIDs, index.ID)
-		return (&indexBuild{s, running, table, index}).run(splitKeys)
+	return (&indexBuild{statement: s, locker: s.host, table: table, index: index}).runJob(index.Name, splitKeys)
+}
+
+func (b *indexBuild) runJob(description string, splitKeys [][]byte) error {
+	b.table = b.table.Clone()
+	b.table.Indexes = append(b.table.Indexes, b.index)
+	b.table.BuildLayouts()
+	definition := &metapb.Job{Kind: metapb.JobKind_JOB_KIND_INDEX, Description: description, State: job.StateSampling, IndexIds: []uint32{b.index.ID}}
+	return b.manager.RunJob(b.ctx, definition, func(running bulk.Job) error {
+		b.job, b.index.State, b.index.BuilderJobID = running, catalog.IndexBuilding, running.ID
+		b.buildingIndexIDs = append(b.buildingIndexIDs, b.index.ID)
+		return b.run(splitKeys)
 	})
 }
 
@@ -50,10 +57,10 @@ func (b *indexBuild) run(splitKeys [][]byte) error {
 		return err
 	}
 	err := b.commitEdit(job.StateLoading, func(_ *catalog.Catalog, current *catalog.Table) error {
-		// The index's expressions name their columns, and are typed by them.
+		// The index's expressions are typed by their columns.
 		for _, position := range b.index.Layout.Computation.ListColumns() {
-			if before, now := b.table.Columns[position], current.Columns[position]; before.Name != now.Name || before.Type != now.Type || before.Collation != now.Collation {
-				return newConcurrentChangeError(current)
+			if before, now := b.table.Columns[position], current.Columns[position]; before.Type != now.Type || before.Collation != now.Collation {
+				return NewConcurrentChangeError(current)
 			}
 		}
 		current.Indexes = append(current.Indexes, b.index.Clone())
@@ -72,28 +79,36 @@ func (b *indexBuild) run(splitKeys [][]byte) error {
 	if err != nil {
 		return err
 	}
+	if b.replaced != nil {
+		return b.commitEdit(job.StateSucceeded, b.replaceIndex)
+	}
 	return b.commitEdit(job.StateSucceeded, b.publishIndex)
 }
 
 // commitEdit commits a new version of the table, and puts the job in state. It fails if the table was truncated, or
 // lost a column of the index.
 func (b *indexBuild) commitEdit(state metapb.JobState, apply func(*catalog.Catalog, *catalog.Table) error) error {
-	edit := tableEdit{waiter: b.host, keepsWriters: state == job.StateSucceeded, apply: func(schema *catalog.Catalog, current *catalog.Table) error {
+	edit := tableEdit{hasLock: true, keepsWriters: state == job.StateSucceeded && b.replaced == nil, apply: func(schema *catalog.Catalog, current *catalog.Table) error {
 		if current.GetPrimaryIndex().ID != b.table.GetPrimaryIndex().ID || hasDroppedColumn(current, b.index) {
-			return newConcurrentChangeError(current)
+			return NewConcurrentChangeError(current)
+		}
+		if err := b.checkReplacedIndex(current); err != nil {
+			return err
 		}
 		return apply(schema, current)
 	}}
 	edit.isFirstStep = state == job.StateLoading
-	return b.manager.commitJobChange(b.ctx, b.job, state, func(reader *kv.Reader, _ *catalog.Catalog) (*metapb.CatalogChange, error) {
-		return b.manager.buildEditChange(b.ctx, reader.Snapshot(), b.table, edit)
+	return commitWithTableLock(b.ctx, b.locker, b.table.ID, edit.keepsWriters, func() error {
+		return b.manager.CommitJobChange(b.ctx, b.job, state, func(reader *kv.Reader, _ *catalog.Catalog) (*metapb.CatalogChange, error) {
+			return b.manager.buildEditChange(reader.Snapshot(), b.table, edit)
+		})
 	})
 }
 
 func (b *indexBuild) publishIndex(schema *catalog.Catalog, table *catalog.Table) error {
 	index := table.FindIndexByID(b.index.ID)
 	if index == nil {
-		return newConcurrentChangeError(table)
+		return NewConcurrentChangeError(table)
 	}
 	if schema.HasRelation(catalog.JoinName(table.Schema, index.Name)) {
 		return newDuplicateRelationError(index.Name)
@@ -106,13 +121,17 @@ func (b *indexBuild) publishIndex(schema *catalog.Catalog, table *catalog.Table)
 // entry, so it suffices to count. A duplicateKey of the build alone proves nothing, since its rows were read at
 // different snapshots.
 func (b *indexBuild) validateUniqueness(derivation *bulkpb.Derivation, duplicateKey []byte) error {
-	// The new version stops the writers that found a key absent before it was attached.
+	// WaitForIndexBuild waits for this lock, so that meta finds a deadlock with a writer for which the next step waits.
+	if err := b.locker.LockObjects(b.ctx, metapb.ModeSchemaChange, b.index.ID); err != nil {
+		return err
+	}
+	// The new version follows the writers that found a key absent before it was attached.
 	if err := b.commitEdit(job.StateBuilding, func(*catalog.Catalog, *catalog.Table) error { return nil }); err != nil {
 		return err
 	}
 	var entryCounts [2]uint64
 	derivations := [2]*bulkpb.Derivation{derivation, nil}
-	err := b.manager.withSnapshot(b.ctx, func(reader *kv.Reader) error {
+	err := b.manager.WithSnapshot(b.ctx, func(reader *kv.Reader) error {
 		group, ctx := errgroup.WithContext(b.ctx)
 		timestamp := reader.Snapshot().Timestamp
 		for i, counted := range []*catalog.Index{b.table.GetPrimaryIndex(), b.index} {

@@ -21,7 +21,7 @@ func (t *Transaction) Rebase(committed *catalog.Catalog) (*catalog.Catalog, erro
 	replacedIDs, addedKeys := map[uint32]bool{}, map[string]bool{}
 	for _, entry := range replaced {
 		if current := committed.GetEntry(entry.GetID()); current == nil || current.GetVersion() != entry.GetVersion() {
-			return nil, newConcurrentChangeError(entry)
+			return nil, NewConcurrentChangeError(entry)
 		}
 		replacedIDs[entry.GetID()] = true
 	}

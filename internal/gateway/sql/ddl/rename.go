@@ -6,6 +6,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
 func getRenameCommand(node *pg.RenameStmt) string {
@@ -16,14 +17,14 @@ func getRenameCommand(node *pg.RenameStmt) string {
 	case pg.ObjectType_OBJECT_TABCONSTRAINT:
 		kind = pg.ObjectType_OBJECT_TABLE
 	}
-	return "ALTER " + formatEnumName(kind.String(), "OBJECT_")
+	return "ALTER " + syntaxtree.FormatEnumName(kind.String(), "OBJECT_")
 }
 
 func (s *statement) renameObject(node *pg.RenameStmt) error {
 	objectType := node.RenameType
 	switch objectType {
 	case pg.ObjectType_OBJECT_ROLE:
-		return s.renameRole(node.Subname, node.Newname)
+		return s.getRoles().RenameRole(node.Subname, node.Newname)
 	case pg.ObjectType_OBJECT_SCHEMA:
 		return s.renameSchema(node.Subname, node.Newname)
 	case pg.ObjectType_OBJECT_COLUMN, pg.ObjectType_OBJECT_TABCONSTRAINT:
@@ -89,9 +90,6 @@ func (s *statement) moveTable(table *catalog.Table, schema, name string) error {
 			return newDuplicateRelationError(fullName)
 		}
 	}
-	if err := rewriteColumnNames(table, next); err != nil {
-		return err
-	}
 	s.replaceTable(table, next, false)
 	for _, reference := range s.schema.ListReferences(table.GetKey()) {
 		child, _ := s.schema.GetTable(reference.Child.GetKey())
@@ -99,7 +97,7 @@ func (s *statement) moveTable(table *catalog.Table, schema, name string) error {
 		nextChild.FindForeignKey(reference.Name).ParentName = next.GetKey()
 		s.replaceTable(child, nextChild, false)
 	}
-	for _, sequence := range s.listOwnedSequences(table) {
+	for _, sequence := range s.schema.ListOwnedSequences(table) {
 		if sequence.Schema != schema {
 			if err := s.moveEntry(sequence.ID, next.GetSchemaName(), sequence.Name); err != nil {
 				return err
@@ -122,24 +120,8 @@ func (s *statement) renameColumn(table *catalog.Table, oldName, newName string) 
 	}
 	next := table.Clone()
 	next.Columns[positions[0]].Name = newName
-	if err := rewriteColumnNames(table, next); err != nil {
-		return err
-	}
 	s.replaceTable(table, next, false)
 	return nil
-}
-
-// rewriteColumnNames replaces the column names of previous in the constraints and indexes of next by its own, without qualifiers.
-func rewriteColumnNames(previous, next *catalog.Table) error {
-	return next.EditSyntax(func(node *pg.Node) {
-		if reference := node.GetColumnRef(); reference != nil {
-			if position, isColumn := previous.FindColumn(listNames(reference.Fields)[len(reference.Fields)-1]); isColumn {
-				reference.Fields = []*pg.Node{pg.MakeStrNode(next.Columns[position].Name)}
-			} else { // It is the whole row.
-				reference.Fields = []*pg.Node{pg.MakeStrNode(next.Name), pg.MakeAStarNode()}
-			}
-		}
-	})
 }
 
 func (s *statement) renameIndex(table *catalog.Table, oldName, newName string) error {
@@ -153,12 +135,17 @@ func (s *statement) renameIndex(table *catalog.Table, oldName, newName string) e
 	}
 	index.Name = newName
 	s.replaceTable(table, next, true)
+	for _, view := range s.schema.ListViews() {
+		if query, isNamed := view.View.Query.WithRenamedIndex(table, oldName, newName); isNamed {
+			s.replaceViewQuery(s.schema.GetEntry(view.ID), query)
+		}
+	}
 	return nil
 }
 
 func (s *statement) renameConstraint(table *catalog.Table, oldName, newName string) error {
 	next := table.Clone()
-	if column := findUnnamedNotNull(next, oldName); column != nil && s.storesNotNullNames() {
+	if column := findUnnamedNotNull(next, oldName); column != nil {
 		column.NotNullName = oldName
 	}
 	switch index, check, key := next.FindIndex(oldName), next.FindCheck(oldName), next.FindForeignKey(oldName); {

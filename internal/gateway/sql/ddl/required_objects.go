@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
-	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
@@ -17,9 +16,8 @@ import (
 //   - The second checks that no entry of the latest catalog requires the object, and its commit requires that no later one has used it.
 
 // isUsedAtCommit reports whether a new requirement of entry needs no new version of required.
-func (t *Transaction) isUsedAtCommit(entry, required catalog.Entry) bool {
-	// An older gateway that removes the object checks only its version.
-	return entry.GetKind().IsInSchema() && isSchemaOrRole(required) && t.manager.client.Node.GetClusterVersion() >= version.Integrity
+func isUsedAtCommit(entry, required catalog.Entry) bool {
+	return entry.GetKind().IsInSchema() && isSchemaOrRole(required)
 }
 
 func isSchemaOrRole(entry catalog.Entry) bool {
@@ -67,7 +65,7 @@ func (t *Transaction) visitChangedMembers(visit func(committed, working catalog.
 func (t *Transaction) listUsedObjects() map[uint32]*catalog.Object {
 	used := map[uint32]*catalog.Object{}
 	t.visitChangedMembers(func(committed, working catalog.Entry) {
-		for _, id := range listRestoredRequirements(t.schema, working) {
+		for _, id := range ListRequirements(t.schema, working) {
 			object := t.schema.GetObject(id)
 			if object != nil && isSchemaOrRole(object) && id != catalog.AdministratorID && !t.hasChangedEntry(id) && (committed == nil || !isRequiredBy(object, committed)) {
 				used[id] = object
@@ -82,7 +80,7 @@ func (t *Transaction) listUsedObjects() map[uint32]*catalog.Object {
 func (t *Transaction) checkRequirements(later *catalog.Catalog) (err error) {
 	for id, object := range t.listUsedObjects() {
 		if (objectChange{committed: object, working: later.GetObject(id)}).isRemoval() {
-			return newConcurrentChangeError(object)
+			return NewConcurrentChangeError(object)
 		}
 	}
 	for _, other := range later.ListEntries() {
@@ -91,12 +89,12 @@ func (t *Transaction) checkRequirements(later *catalog.Catalog) (err error) {
 		}
 		for _, change := range t.objectChanges {
 			if change.isRemoval() && isRequiredBy(change.committed, other) {
-				return newConcurrentChangeError(change.committed)
+				return NewConcurrentChangeError(change.committed)
 			}
 		}
 		t.visitChangedMembers(func(_, working catalog.Entry) {
 			if working.GetKey() != other.GetKey() && (hasImplicitName(working, other) || hasImplicitName(other, working)) {
-				err = newConcurrentChangeError(other)
+				err = NewConcurrentChangeError(other)
 			}
 		})
 	}
@@ -106,7 +104,7 @@ func (t *Transaction) checkRequirements(later *catalog.Catalog) (err error) {
 // hasImplicitName reports whether the row type of owner, or the sequence of one of its columns, has a name of other.
 func hasImplicitName(owner, other catalog.Entry) bool {
 	if other.GetKind() == catalog.KindType {
-		return hasRowType(owner.GetKind()) && owner.GetName() == other.GetName() && owner.GetProperties().Schema == other.GetProperties().Schema
+		return owner.GetKind().HasRowType() && owner.GetName() == other.GetName() && owner.GetProperties().Schema == other.GetProperties().Schema
 	}
 	names := []string{other.GetKey()}
 	if table, isTable := other.(*catalog.Table); isTable {
@@ -120,7 +118,7 @@ func hasImplicitName(owner, other catalog.Entry) bool {
 // or takes one of its names.
 func (t *Transaction) guardRequirements(change *metapb.CatalogChange) error {
 	ctx, used, addedNames := t.manager.client.Context(), t.listUsedObjects(), t.listAddedNames(change)
-	t.manager.guardNames(change, addedNames)
+	guardNames(change, addedNames)
 	var removals []*metapb.TableChange
 	for _, stored := range change.Tables {
 		pending := t.objectChanges[stored.TableId]
@@ -139,7 +137,7 @@ func (t *Transaction) guardRequirements(change *metapb.CatalogChange) error {
 	if len(used)+len(removals)+len(addedNames) == 0 {
 		return nil
 	}
-	return t.manager.withSnapshot(ctx, func(reader *kv.Reader) error {
+	return t.manager.WithSnapshot(ctx, func(reader *kv.Reader) error {
 		latest, err := t.manager.LoadCatalog(reader.Snapshot())
 		if err != nil {
 			return err
@@ -164,11 +162,20 @@ func (t *Transaction) guardRequirements(change *metapb.CatalogChange) error {
 
 // storeBuiltInObject makes meta hold object, unchanged, at version 1. It fails if meta already holds a version.
 func (m *Manager) storeBuiltInObject(ctx context.Context, object *catalog.Object) error {
-	return m.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
+	return m.CommitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
 		if snapshot.Catalog.GetTable(object.ID) != nil {
-			return nil, newConcurrentChangeError(object)
+			return nil, NewConcurrentChangeError(object)
 		}
 		change, err := objectChange{object, object}.encode()
 		return &metapb.CatalogChange{Tables: []*metapb.TableChange{change}}, err
 	})
+}
+
+// ListRequirements returns the entries that entry refers to, and its schema, even a built-in one.
+func ListRequirements(saved *catalog.Catalog, entry catalog.Entry) []uint32 {
+	ids := listRequiredIDs(saved, entry)
+	if schema := saved.GetSchemaOf(entry); schema != nil {
+		ids = append(ids, schema.ID)
+	}
+	return ids
 }

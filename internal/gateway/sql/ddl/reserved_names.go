@@ -10,10 +10,10 @@ import (
 // refuseReservedName returns the error for a name that would keep PostgreSQL from loading a dump. Earlier releases
 // accepted such names, so the load of a dump does too.
 func (s *statement) refuseReservedName(cause *sqlerror.Error) error {
-	if s.isSettingOn(catalog.DumpModeSetting) {
+	if s.isInDumpMode() || s.isInUnmarkedDump() {
 		return nil
 	}
-	return cause.WithHint("Choose another name. To load an earlier dump that has this one, use 'ordex restore', or first set " + catalog.DumpModeSetting + " to on.")
+	return cause
 }
 
 func (s *statement) checkColumnName(name string) error {
@@ -25,15 +25,13 @@ func (s *statement) checkColumnName(name string) error {
 
 // checkTypeNamespace keeps an enum from sharing its name with a table or a view, as PostgreSQL's row types do.
 func (s *statement) checkTypeNamespace(kind catalog.Kind, schemaName, name string) error {
-	isTaken := hasRowType(kind) && s.schema.ResolveObject(catalog.KindType, schemaName, name) != nil
+	isTaken := kind.HasRowType() && s.schema.ResolveObject(catalog.KindType, schemaName, name) != nil
 	if kind == catalog.KindType {
 		relation, err := s.schema.ResolveRelation(schemaName, name)
-		isTaken = err == nil && hasRowType(relation.GetKind())
+		isTaken = err == nil && relation.GetKind().HasRowType()
 	}
 	if !isTaken || s.isRenamingSchema {
 		return nil
 	}
 	return s.refuseReservedName(catalog.KindType.NewDuplicateError(name))
 }
-
-func hasRowType(kind catalog.Kind) bool { return kind == catalog.KindTable || kind == catalog.KindView }

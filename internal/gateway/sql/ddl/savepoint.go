@@ -18,8 +18,6 @@ type Savepoint struct {
 	retiredCounters     map[string]uint64
 	droppedCounterCount int
 	alteredCounterCount int
-	lockedSequenceCount int
-	fenceCount          int
 	settings            *metapb.DatabaseSettings
 }
 
@@ -34,25 +32,9 @@ func (t *Transaction) TakeSavepoint(ctx context.Context) (*Savepoint, error) {
 func (t *Transaction) captureState() *Savepoint {
 	return &Savepoint{
 		schema: t.schema, baseVersion: t.baseVersion, changes: cloneChanges(t.changes), objectChanges: maps.Clone(t.objectChanges),
-		droppedCounterCount: len(t.droppedCounters), settings: t.settings, fenceCount: len(t.fenceRemovals),
-		retiredCounters: maps.Clone(t.retiredCounters), alteredCounterCount: len(t.alteredCounterIDs), lockedSequenceCount: len(t.sequenceLocks),
+		droppedCounterCount: len(t.droppedCounters), settings: t.settings,
+		retiredCounters: maps.Clone(t.retiredCounters), alteredCounterCount: len(t.alteredCounterIDs),
 	}
-}
-
-// RemoveFencesAfter precedes the release of the locks that were taken after savepoint, which is nil for the beginning.
-func (t *Transaction) RemoveFencesAfter(ctx context.Context, savepoint *Savepoint) error {
-	keptCount := cmp.Or(savepoint, &Savepoint{}).fenceCount
-	if keptCount < len(t.fenceRemovals) {
-		// The users that have written an unlocked table can commit again.
-		for _, lock := range t.sequenceLocks {
-			lock.usersEndTimestamp = 0
-		}
-	}
-	err := t.manager.changeFences(ctx, t.fenceRemovals[keptCount:]...)
-	if err == nil {
-		t.fenceRemovals = t.fenceRemovals[:keptCount:keptCount]
-	}
-	return err
 }
 
 // RollBackTo undoes the changes after savepoint. It is legal after an error. The indexes that were
@@ -69,7 +51,6 @@ func (t *Transaction) restoreState(savepoint *Savepoint) {
 	t.schema, t.changes = savepoint.schema, cloneChanges(savepoint.changes)
 	t.droppedCounters = t.droppedCounters[:savepoint.droppedCounterCount]
 	t.alteredCounterIDs = t.alteredCounterIDs[:savepoint.alteredCounterCount]
-	t.sequenceLocks = t.sequenceLocks[:savepoint.lockedSequenceCount]
 	t.adoptEarlierAssignments()
 }
 

@@ -1,6 +1,9 @@
 package ddl
 
 import (
+	"context"
+	"errors"
+
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
@@ -77,4 +80,15 @@ func (s *statement) scanIndex(reader *kv.Reader, table *catalog.Table, index *ca
 			return err
 		}
 	}
+}
+
+// HasRowsBefore reports whether reader sees a row of table whose key is less than end, which is nil for any key.
+func (m *Manager) HasRowsBefore(ctx context.Context, reader *kv.Reader, table *catalog.Table, end []byte) (bool, error) {
+	s := &statement{Transaction: &Transaction{manager: m}, ctx: ctx, evaluation: &expr.Context{}}
+	errFound := errors.New("a row exists")
+	err := s.scanIndex(reader, table, table.GetPrimaryIndex(), nil, keySpan{end: end}, func([]types.Datum) error { return errFound })
+	if errors.Is(err, errFound) {
+		return true, nil
+	}
+	return false, err
 }

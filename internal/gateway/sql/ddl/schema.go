@@ -30,7 +30,7 @@ func (s *statement) createSchema(node *pg.CreateSchemaStmt) error {
 	owner := s.schema.GetObject(s.host.GetPrincipal().ID)
 	if node.Authrole != nil {
 		var err error
-		owner, err = s.resolveOwner(node.Authrole)
+		owner, err = s.getRoles().ResolveOwner(node.Authrole)
 		if err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 
@@ -10,10 +11,10 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
-	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/sequence"
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
 const ownedByOption = "owned_by"
@@ -43,15 +44,8 @@ func (s *statement) alterSequence(node *pg.AlterSeqStmt) error {
 	if err != nil {
 		return s.skipIfUndefined(err, node.MissingOk)
 	}
-	if hasValueOption(node.Options) {
-		if mayHaveChanged, err := s.stopAlteredSequence(entry.(*catalog.Object)); err != nil {
-			return err
-		} else if mayHaveChanged {
-			if err := s.host.RenewSnapshot(s.ctx); err != nil {
-				return err
-			}
-			return s.alterSequence(node)
-		}
+	if err := s.checkRestart(entry.GetID(), node.Options); err != nil {
+		return err
 	}
 	next := entry.(*catalog.Object).Clone()
 	if err := s.changeSequence(next.Sequence, node.Options); err != nil {
@@ -67,10 +61,10 @@ func (s *statement) alterSequence(node *pg.AlterSeqStmt) error {
 	return s.applyOwnedBy(next.ID, node.Options)
 }
 
-// setColumnSequenceType stores the type of the sequence of column, which gateways below cluster version 3 take from the column.
+// setColumnSequenceType stores the type of the sequence of column if it differs from that of the column.
 func (s *statement) setColumnSequenceType(column *catalog.Column, sizeBytes int) {
 	column.SequenceObject.SizeBytes = 0
-	if sizeBytes != int(column.Type.Size()) && s.manager.client.Node.GetClusterVersion() >= version.Integrity {
+	if sizeBytes != int(column.Type.Size()) {
 		column.SequenceObject.SizeBytes = sizeBytes
 	}
 }
@@ -79,21 +73,12 @@ func hasValueOption(options []*pg.Node) bool {
 	return slices.ContainsFunc(options, func(option *pg.Node) bool { return option.GetDefElem().Defname != ownedByOption })
 }
 
-func findOption(options []*pg.Node, name string) *pg.DefElem {
-	for _, option := range options {
-		if option.GetDefElem().Defname == name {
-			return option.GetDefElem()
-		}
-	}
-	return nil
-}
-
 func (s *statement) newSequence(valueType types.Type, options []*pg.Node) (created catalog.Sequence, err error) {
 	created = catalog.Sequence{Increment: 1, SizeBytes: int(valueType.Size())}
 	if err := applySequenceOptions(&created, options); err != nil {
 		return created, err
 	}
-	if low, high := created.GetBounds(); findOption(options, "start") == nil {
+	if low, high := created.GetBounds(); syntaxtree.FindOption(options, "start") == nil {
 		created.Start = low
 		if created.Increment < 0 {
 			created.Start = high
@@ -106,19 +91,20 @@ func (s *statement) newSequence(valueType types.Type, options []*pg.Node) (creat
 
 // replaceCounter precedes a change of the options of a sequence, after which the old and the new options could give the
 // same value. The commit requires that the old counter has not moved, and ends its use by sessions with an older catalog.
-func (s *statement) replaceCounter(changed *catalog.Sequence) error {
-	unused, err := sequence.Detach(s.ctx, s.manager.client, changed)
+func (t *Transaction) replaceCounter(ctx context.Context, changed *catalog.Sequence) error {
+	unused, err := sequence.Detach(ctx, t.manager.client, changed)
 	if err != nil {
 		return err
 	}
-	s.retiredCounters[changed.GetCounterName()] = unused
-	changed.CounterID, err = s.manager.reserveID(s.ctx)
+	t.retiredCounters[changed.GetCounterName()] = unused
+	changed.CounterID, err = t.manager.reserveID(ctx)
 	return err
 }
 
-func (t *Transaction) addCounterChanges(change *metapb.CatalogChange) {
+// AddCounterChanges adds the counters that the transaction has dropped or replaced to change.
+func (t *Transaction) AddCounterChanges(change *metapb.CatalogChange) {
 	change.DroppedCounters, change.RetiredCounters = t.droppedCounters, t.retiredCounters
-	change.DefersCounterDeletion = t.manager.client.Node.GetClusterVersion() >= version.Integrity
+	change.DefersCounterDeletion = true
 }
 
 func (s *statement) changeSequence(changed *catalog.Sequence, options []*pg.Node) (err error) {
@@ -126,12 +112,12 @@ func (s *statement) changeSequence(changed *catalog.Sequence, options []*pg.Node
 	if err := cmp.Or(applySequenceOptions(&validated, options), checkSequence(&validated, validated.Start)); err != nil {
 		return err
 	}
-	restart := findOption(options, "restart")
+	restart := syntaxtree.FindOption(options, "restart")
 	if restart != nil {
 		err = sequence.Rebase(s.ctx, s.manager.client, changed)
 	} else if validated.FormatOptions() != changed.FormatOptions() {
-		err = s.replaceCounter(changed)
-	} else if hasValueOption(options) && !s.isAlone {
+		err = s.replaceCounter(s.ctx, changed)
+	} else if hasValueOption(options) && !s.isOnlyStatement {
 		// The transaction's values then follow those of all other sessions, so a setval that is based on one sets nothing back.
 		err = sequence.DiscardReserved(s.ctx, s.manager.client, changed)
 	}
@@ -165,7 +151,7 @@ func applySequenceOptions(target *catalog.Sequence, options []*pg.Node) (err err
 		case "cycle":
 			target.Cycles = option.Arg.GetBoolean().GetBoolval()
 		case "as":
-			names := listNames(option.Arg.GetTypeName().Names)
+			names := syntaxtree.ListNames(option.Arg.GetTypeName().Names)
 			valueType, _ := types.LookupName(names[len(names)-1], nil)
 			if !valueType.IsInteger() {
 				return sqlerror.New(pgerrcode.InvalidParameterValue, "sequence type must be smallint, integer, or bigint")
@@ -218,12 +204,12 @@ func checkSequence(checked *catalog.Sequence, value int64) error {
 
 // applyOwnedBy applies the option OWNED BY, if it is among options, to the sequence with the ID.
 func (s *statement) applyOwnedBy(id uint32, options []*pg.Node) error {
-	option := findOption(options, ownedByOption)
+	option := syntaxtree.FindOption(options, ownedByOption)
 	if option == nil {
 		return nil
 	}
 	owned := s.schema.GetObject(id)
-	owner, err := s.resolveSequenceOwner(owned, listNames(option.Arg.GetList().Items))
+	owner, err := s.resolveSequenceOwner(owned, syntaxtree.ListNames(option.Arg.GetList().Items))
 	isSame := func(a, b catalog.Dependency) bool { return a.ID == b.ID && slices.Equal(a.Columns, b.Columns) }
 	if err != nil || slices.EqualFunc(owner, owned.Dependencies, isSame) {
 		return err
@@ -251,11 +237,14 @@ func (s *statement) resolveSequenceOwner(owned *catalog.Object, names []string) 
 		return nil, err
 	}
 	table, err := s.resolveTable(relation)
+	if err == nil {
+		err = table.CheckNotMaterialized("link a sequence to")
+	}
 	if err != nil {
 		return nil, err
 	}
 	// SET SCHEMA can separate them later, and a dump must restore that.
-	if table.Schema != owned.Schema && !s.isSettingOn(catalog.DumpModeSetting) {
+	if table.Schema != owned.Schema && !s.isInDumpMode() {
 		return nil, sqlerror.New(pgerrcode.ObjectNotInPrerequisiteState, "sequence must be in same schema as table it is linked to")
 	}
 	positions, err := findColumns(table, names[len(names)-1:])

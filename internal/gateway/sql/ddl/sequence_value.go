@@ -18,6 +18,21 @@ import (
 // ErrOutdatedAssignment marks the 40001 of a setval whose value may be a table's maximum from before the inserts of a lock's holder.
 var ErrOutdatedAssignment = errors.New("the query of setval read a table before a concurrent transaction ended")
 
+// SequenceAssigner is a transaction that calls setval.
+type SequenceAssigner interface {
+	Locker
+	// GetQueryRead describes the running query, or returns nil if that reads no table.
+	GetQueryRead() *QueryRead
+	// ListAssignments returns the transaction's committed setval calls in order.
+	ListAssignments() []SequenceAssignment
+}
+
+// QueryRead is the snapshot at which a query reads tables.
+type QueryRead struct {
+	Catalog   *kv.Catalog
+	Timestamp uint64
+}
+
 // SequenceAssignment is a setval that the transaction has committed on its own, and that outlasts a rollback.
 type SequenceAssignment struct {
 	id                 uint32
@@ -37,17 +52,6 @@ func SkipAssignedVersions(assignments []SequenceAssignment, entryID uint32, entr
 	return entryVersion
 }
 
-// IsChangedByOthers reports whether anything but assignments has changed the values of the sequence from before to now.
-func IsChangedByOthers(assignments []SequenceAssignment, before, now *catalog.Object) bool {
-	expected := before.Sequence
-	for _, assignment := range assignments {
-		if assignment.id == before.ID && sequence.CompareVersions(assignment.replaced, expected) == 0 {
-			expected = assignment.assigned
-		}
-	}
-	return sequence.CompareVersions(expected, now.Sequence) != 0
-}
-
 // HasChangedSequence reports whether the commit stores the sequence with the ID.
 func (t *Transaction) HasChangedSequence(id uint32) bool {
 	if changed := t.schema.GetObject(id); changed != nil && changed.IsInTable {
@@ -61,7 +65,7 @@ func (t *Transaction) HasChangedSequence(id uint32) bool {
 func (m *Manager) buildAssignment(ctx context.Context, schema *catalog.Catalog, target *catalog.Object, value int64, isCalled bool) (*catalog.Sequence, error) {
 	current := schema.GetObject(target.ID)
 	if current == nil {
-		return nil, newConcurrentChangeError(target)
+		return nil, NewConcurrentChangeError(target)
 	}
 	if low, high := current.Sequence.GetBounds(); value < low || value > high {
 		return nil, sqlerror.Newf(pgerrcode.NumericValueOutOfRange, `setval: value %d is out of bounds for sequence "%s" (%d..%d)`, value, current.Name, low, high)
@@ -94,10 +98,14 @@ func (t *Transaction) hasAlteredSequence(id uint32) bool {
 // AssignSequence is setval. As in PostgreSQL it is committed at once, unless the transaction has altered the sequence.
 func (t *Transaction) AssignSequence(ctx context.Context, target *catalog.Object, value int64, isCalled bool) error {
 	if t.hasAlteredSequence(target.ID) {
-		if _, err := t.stopSequence(ctx, target.ID, true); err != nil {
+		if err := t.checkResetVersion(true, target.ID); err != nil {
 			return err
 		}
-		if err := t.checkOpenUsers(ctx, target); err != nil {
+		// A change of a column's type alters its sequence without the lock.
+		if err := t.host.LockObjects(ctx, metapb.ModeSchemaChange, target.ID); err != nil {
+			return err
+		}
+		if err := t.checkUsersAreVisible(ctx, target.ID); err != nil {
 			return err
 		}
 		assigned, err := t.manager.buildAssignment(ctx, t.schema, target, value, isCalled)
@@ -106,7 +114,7 @@ func (t *Transaction) AssignSequence(ctx context.Context, target *catalog.Object
 		}
 		return err
 	}
-	assignment, err := t.manager.commitAssignment(ctx, t.host, target, value, isCalled, t.fenceRemovals)
+	assignment, err := t.manager.AssignSequence(ctx, t.host, target, value, isCalled)
 	if err == nil {
 		t.host.RecordAssignment(assignment)
 		t.adoptAssignment(assignment)
@@ -176,16 +184,21 @@ func (t *Transaction) replaceSequence(id uint32, definition *catalog.Sequence) {
 	t.replaceObject(current, next)
 }
 
-// AssignSequence is setval, committed at once.
-func (m *Manager) AssignSequence(ctx context.Context, waiter LockWaiter, target *catalog.Object, value int64, isCalled bool) (SequenceAssignment, error) {
-	return m.commitAssignment(ctx, waiter, target, value, isCalled, nil)
+// AssignSequence is setval, committed at once. It does not wait for the users of target.
+func (m *Manager) AssignSequence(ctx context.Context, assigner SequenceAssigner, target *catalog.Object, value int64, isCalled bool) (assignment SequenceAssignment, err error) {
+	err = commitWithTableLock(ctx, assigner, getStoringEntryID(target), true, func() (err error) {
+		assignment, err = m.commitAssignment(ctx, assigner, target, value, isCalled)
+		return err
+	})
+	if err != nil {
+		return assignment, err
+	}
+	return assignment, sequence.PublishChange(ctx, m.client)
 }
 
-// commitAssignment commits a setval on its own. The table of target keeps its write fence if that is among ownFences.
-func (m *Manager) commitAssignment(ctx context.Context, waiter LockWaiter, target *catalog.Object, value int64, isCalled bool,
-	ownFences []*metapb.FenceChange) (SequenceAssignment, error) {
+func (m *Manager) commitAssignment(ctx context.Context, assigner SequenceAssigner, target *catalog.Object, value int64, isCalled bool) (SequenceAssignment, error) {
 	assignment := SequenceAssignment{id: target.ID}
-	err := m.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
+	err := m.CommitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
 		schema, err := m.LoadCatalog(snapshot)
 		if err != nil {
 			return nil, err
@@ -195,56 +208,47 @@ func (m *Manager) commitAssignment(ctx context.Context, waiter LockWaiter, targe
 			return nil, err
 		}
 		assignment.replaced = schema.GetObject(target.ID).Sequence
-		changes, err := encodeSequenceChanges(schema, map[uint32]*catalog.Sequence{target.ID: assignment.assigned}, nil)
+		changes, err := EncodeSequenceChanges(schema, map[uint32]*catalog.Sequence{target.ID: assignment.assigned}, nil)
 		if err != nil {
 			return nil, err
 		}
 		assignment.entryID, assignment.replacedVersion = changes[0].TableId, changes[0].ExpectedVersion
-		fence := snapshot.Catalog.GetTable(changes[0].TableId).GetWriteFence()
-		if slices.ContainsFunc(ownFences, func(own *metapb.FenceChange) bool { return own.TransactionId == fence.GetTransactionId() }) {
-			changes[0].Table.WriteFence = fence
-		}
-		_, err = waiter.WaitForTableLock(ctx, changes[0].TableId, fence)
-		if err == nil && (waiter.HasWaitedAfterRead() || hasMissedMigration(waiter, snapshot.Catalog, assignment)) {
-			err = errors.Join(newConcurrentChangeError(target), ErrOutdatedAssignment)
+		if m.hasMissedMigration(assigner, assignment) {
+			err = errors.Join(NewConcurrentChangeError(target), ErrOutdatedAssignment)
 		}
 		return &metapb.CatalogChange{Tables: changes}, err
 	})
 	return assignment, err
 }
 
-// hasMissedMigration reports whether another transaction had locked the sequence of assignment, or its table, at the snapshot
-// of the running query, and has committed before latest.
-func hasMissedMigration(waiter LockWaiter, latest *kv.Catalog, assignment SequenceAssignment) bool {
-	read := waiter.GetQueryRead()
-	if read == nil || SkipAssignedVersions(waiter.ListAssignments(), assignment.entryID, read.Catalog.GetTable(assignment.entryID).GetVersion()) == assignment.replacedVersion {
+// hasMissedMigration reports whether the holder of a strong lock may have changed the entry that stores the sequence of assignment
+// since the running query read its tables. In PostgreSQL, that query would have waited for a migration of the table.
+func (m *Manager) hasMissedMigration(assigner SequenceAssigner, assignment SequenceAssignment) bool {
+	read := assigner.GetQueryRead()
+	if read == nil || m.hasStrongLocks() && m.client.Mirror.GetLatestView().Announcements.Version <= read.Timestamp {
 		return false
 	}
-	return slices.ContainsFunc([]uint32{assignment.entryID, sequence.GetFenceEntryID(assignment.id)}, func(id uint32) bool {
-		fence := read.Catalog.GetTable(id).GetWriteFence()
-		isLock := fence != nil && (!fence.AdmitsWriters || metapb.IsFenceEntryID(id))
-		return isLock && fence.TransactionId != waiter.GetID() && fence.TransactionId != latest.GetTable(id).GetWriteFence().GetTransactionId()
-	})
+	return SkipAssignedVersions(assigner.ListAssignments(), assignment.entryID, read.Catalog.GetTable(assignment.entryID).GetVersion()) != assignment.replacedVersion
 }
 
-// advanceSequence returns the definition with which current gives only values after last, also from the blocks of gateways.
-func (s *statement) advanceSequence(current *catalog.Sequence, last int64) (*catalog.Sequence, error) {
+// AdvanceSequence returns the definition with which current gives only values after last, also from the blocks of gateways.
+func (t *Transaction) AdvanceSequence(ctx context.Context, current *catalog.Sequence, last int64) (*catalog.Sequence, error) {
 	next := new(*current)
 	if sequence.IsAfter(next, next.First, last) {
 		return next, nil
 	}
 	// A sequence that has reached last keeps its counter, so that its concurrent use does not fail the commit.
-	if err := sequence.DiscardReserved(s.ctx, s.manager.client, next); err != nil || next.SkipsFirst && !sequence.IsAfter(next, last, next.First) {
+	if err := sequence.DiscardReserved(ctx, t.manager.client, next); err != nil || next.SkipsFirst && !sequence.IsAfter(next, last, next.First) {
 		return next, err
 	}
-	err := s.replaceCounter(next)
+	err := t.replaceCounter(ctx, next)
 	sequence.SkipThrough(next, last)
 	return next, err
 }
 
-// encodeSequenceChanges returns the changes that store definitions, which has sequences of schema by ID.
+// EncodeSequenceChanges returns the changes that store definitions, which has sequences of schema by ID.
 // Those inside replacement, which may be nil, are only set there: the caller stores that table.
-func encodeSequenceChanges(schema *catalog.Catalog, definitions map[uint32]*catalog.Sequence, replacement *catalog.Table) (changes []*metapb.TableChange, errs error) {
+func EncodeSequenceChanges(schema *catalog.Catalog, definitions map[uint32]*catalog.Sequence, replacement *catalog.Table) (changes []*metapb.TableChange, errs error) {
 	tables := map[*catalog.Table]*catalog.Table{}
 	for id, definition := range definitions {
 		current := schema.GetObject(id)
@@ -267,7 +271,7 @@ func encodeSequenceChanges(schema *catalog.Catalog, definitions map[uint32]*cata
 		column.Sequence, column.SequenceObject.ID = *definition, id
 	}
 	for current, next := range tables {
-		change, err := newTableChange(current, next, true)
+		change, err := NewTableChange(current, next, true)
 		changes, errs = append(changes, change), errors.Join(errs, err)
 	}
 	return changes, errs

@@ -1,10 +1,7 @@
 package ddl
 
 import (
-	"bytes"
-	"math/bits"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -12,9 +9,11 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
 // maxSplitCount limits the initial ranges of one index.
@@ -32,7 +31,7 @@ func FormatOptionValue(argument *pg.Node) string {
 	case *pg.Node_AStar:
 		return "*"
 	case *pg.Node_TypeName: // The parser takes a bare word for a type name.
-		return strings.Join(listNames(value.TypeName.Names), ".")
+		return strings.Join(syntaxtree.ListNames(value.TypeName.Names), ".")
 	}
 	return argument.GetString_().GetSval()
 }
@@ -49,8 +48,7 @@ func parseIntegerOption(option *pg.DefElem) (int64, error) {
 // splitOptions say where the first key column of a new index is split.
 type splitOptions struct {
 	points []types.Datum
-	// rangeCount even ranges, over all buckets together, cover the integers from low to high.
-	rangeCount, low, high int64
+	catalog.EvenSplit
 }
 
 // ignoredOptionPattern matches PostgreSQL's storage parameters, which have no meaning for an LSM tree and no effect on results.
@@ -84,26 +82,29 @@ func (s *statement) applyIndexOptions(table *catalog.Table, index *catalog.Index
 			return nil, sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "a key of split_points has %d bytes, but can have at most %d", keyBytes, encoding.MaxKeyBytes)
 		}
 	}
-	split.rangeCount = integers["split_count"]
-	split.low, split.high = integers["split_min"], integers["split_max"]
+	split.RangeCount = integers["split_count"]
+	split.Low, split.High = integers["split_min"], integers["split_max"]
 	if len(integers) > 0 &&
-		(len(integers) != 3 || !keyType.IsInteger() || split.rangeCount < 1 || split.rangeCount > maxSplitCount || split.low > split.high) {
+		(len(integers) != 3 || !keyType.IsInteger() || split.RangeCount < 1 || split.RangeCount > maxSplitCount || split.Low > split.High) {
 		return nil, sqlerror.Newf(pgerrcode.InvalidParameterValue,
 			"split_count (1 to %d) needs split_min <= split_max and an integer as the first key column", maxSplitCount)
 	}
-	if len(split.points)*max(index.BucketCount, 1)+int(split.rangeCount) > maxSplitCount {
+	if len(split.points)*max(index.BucketCount, 1)+int(split.RangeCount) > maxSplitCount {
 		return nil, sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "an index can have at most %d split points", maxSplitCount)
 	}
 	if err := s.reserveSplitKeys(split, max(index.BucketCount, 1)); err != nil {
 		return nil, err
 	}
-	return listSplitKeys(table, index, split), nil
+	if s.manager.client.Node.GetClusterVersion() >= version.Sale {
+		index.EvenSplit = split.EvenSplit
+	}
+	return table.ListSplitKeys(index, split.EvenSplit, split.points), nil
 }
 
 // reserveSplitKeys pays for the keys of split, and for those of the other indexes that have no ranges yet.
 func (s *statement) reserveSplitKeys(split splitOptions, bucketCount int) error {
 	const keyOverheadBytes, integerKeyBytes = 32, 16
-	byteCount := int(split.rangeCount) * (keyOverheadBytes + integerKeyBytes + types.DatumSize)
+	byteCount := int(split.RangeCount) * (keyOverheadBytes + integerKeyBytes + types.DatumSize)
 	for _, point := range split.points {
 		byteCount += bucketCount * (keyOverheadBytes + integerKeyBytes + len(point.Bytes()))
 	}
@@ -130,27 +131,6 @@ func parseBucketCount(option *pg.DefElem) (int, error) {
 	return int(count), nil
 }
 
-// listSplitKeys returns the sorted starts of the buckets of index, and the keys at which split divides each bucket.
-func listSplitKeys(table *catalog.Table, index *catalog.Index, split splitOptions) (keys [][]byte) {
-	column, indexStart := table.NewKeyColumn(index.KeyColumns[0]), slices.Clip(encoding.AppendIndexID(nil, index.ID))
-	partCount := max(index.BucketCount, 1)
-	for bucket := range partCount {
-		if bucket > 0 {
-			keys = append(keys, encoding.AppendInBucket(nil, indexStart, bucket))
-		}
-		rangeCount := (int(split.rangeCount) + bucket) / partCount
-		for _, value := range appendEvenSplitPoints(slices.Clip(split.points), uint64(rangeCount), split.low, split.high) {
-			key := column.Append(indexStart, value)
-			if index.BucketCount > 0 {
-				key = encoding.AppendInBucket(nil, key, bucket)
-			}
-			keys = append(keys, key)
-		}
-	}
-	slices.SortFunc(keys, bytes.Compare)
-	return slices.CompactFunc(keys, bytes.Equal)
-}
-
 func appendSplitPoints(values []types.Datum, list string, keyType types.Type, environment *types.Environment) ([]types.Datum, error) {
 	for text := range strings.SplitSeq(list, ",") {
 		value, err := types.ParseText(keyType, text, environment)
@@ -160,14 +140,4 @@ func appendSplitPoints(values []types.Datum, list string, keyType types.Type, en
 		values = append(values, value)
 	}
 	return values, nil
-}
-
-// appendEvenSplitPoints divides the interval from low to high into count parts.
-func appendEvenSplitPoints(values []types.Datum, count uint64, low, high int64) []types.Datum {
-	for part := uint64(1); part < count; part++ {
-		productHigh, productLow := bits.Mul64(uint64(high-low), part)
-		offset, _ := bits.Div64(productHigh, productLow, count)
-		values = append(values, types.NewInt(low+int64(offset)))
-	}
-	return values
 }

@@ -9,6 +9,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
 // statement is the execution of one schema statement.
@@ -16,8 +17,10 @@ type statement struct {
 	*Transaction
 	ctx        context.Context
 	evaluation *expr.Context
-	// isAlone reports that the transaction has no other statement, so a step may commit by itself.
-	isAlone bool
+	// isOnlyStatement reports that the transaction has no other statement, so a step may commit by itself.
+	isOnlyStatement bool
+	// hasReportedAmbiguity limits reportAmbiguousDefinition to one notice.
+	hasReportedAmbiguity bool
 	// cascades describes what CASCADE has dropped since the last notice.
 	cascades []string
 	// isRenamingSchema reports that entries move together into an empty schema, which creates no conflict of names.
@@ -25,6 +28,8 @@ type statement struct {
 	// deferredDefaults has, by column position, the defaults of a new table that may name the table or its sequences.
 	// It is nil outside CREATE TABLE.
 	deferredDefaults map[int]*pg.Node
+	// likeClauses has those of a new table whose columns have been added.
+	likeClauses []likeClause
 }
 
 var grantCommands = map[bool]string{true: "GRANT", false: "REVOKE"}
@@ -34,6 +39,13 @@ func GetCommand(node *pg.Node) string {
 	switch node := node.Node.(type) {
 	case *pg.Node_CreateStmt:
 		return "CREATE TABLE"
+	case *pg.Node_CreateTableAsStmt:
+		if node.CreateTableAsStmt.Objtype == pg.ObjectType_OBJECT_MATVIEW {
+			return "CREATE MATERIALIZED VIEW"
+		}
+		return "CREATE TABLE AS"
+	case *pg.Node_RefreshMatViewStmt:
+		return "REFRESH MATERIALIZED VIEW"
 	case *pg.Node_CreateSeqStmt:
 		return "CREATE SEQUENCE"
 	case *pg.Node_AlterSeqStmt:
@@ -63,17 +75,21 @@ func GetCommand(node *pg.Node) string {
 	case *pg.Node_AlterDefaultPrivilegesStmt:
 		return "ALTER DEFAULT PRIVILEGES"
 	case *pg.Node_AlterOwnerStmt:
-		return "ALTER " + formatEnumName(node.AlterOwnerStmt.ObjectType.String(), "OBJECT_")
+		return "ALTER " + syntaxtree.FormatEnumName(node.AlterOwnerStmt.ObjectType.String(), "OBJECT_")
+	case *pg.Node_CreatePublicationStmt:
+		return "CREATE PUBLICATION"
+	case *pg.Node_AlterPublicationStmt:
+		return "ALTER PUBLICATION"
 	case *pg.Node_CreateExtensionStmt:
 		return "CREATE EXTENSION"
 	case *pg.Node_CreateSchemaStmt:
 		return "CREATE SCHEMA"
 	case *pg.Node_AlterObjectSchemaStmt:
-		return "ALTER " + formatEnumName(node.AlterObjectSchemaStmt.ObjectType.String(), "OBJECT_")
+		return "ALTER " + syntaxtree.FormatEnumName(node.AlterObjectSchemaStmt.ObjectType.String(), "OBJECT_")
 	case *pg.Node_IndexStmt:
 		return "CREATE INDEX"
 	case *pg.Node_AlterTableStmt:
-		return "ALTER " + formatEnumName(node.AlterTableStmt.Objtype.String(), "OBJECT_")
+		return "ALTER " + syntaxtree.FormatEnumName(node.AlterTableStmt.Objtype.String(), "OBJECT_")
 	case *pg.Node_RenameStmt:
 		return getRenameCommand(node.RenameStmt)
 	case *pg.Node_AlterDatabaseSetStmt:
@@ -81,7 +97,7 @@ func GetCommand(node *pg.Node) string {
 	case *pg.Node_TruncateStmt:
 		return "TRUNCATE TABLE"
 	case *pg.Node_DropStmt:
-		return "DROP " + formatEnumName(node.DropStmt.RemoveType.String(), "OBJECT_")
+		return "DROP " + syntaxtree.FormatEnumName(node.DropStmt.RemoveType.String(), "OBJECT_")
 	case *pg.Node_VacuumStmt:
 		if node.VacuumStmt.IsVacuumcmd {
 			return "VACUUM"
@@ -92,20 +108,21 @@ func GetCommand(node *pg.Node) string {
 }
 
 // Execute runs a statement for which GetCommand has a tag. After an error only Rollback and RollBackTo are legal.
-func (t *Transaction) Execute(ctx context.Context, node *pg.Node, evaluation *expr.Context, isAlone bool) error {
+func (t *Transaction) Execute(ctx context.Context, node *pg.Node, evaluation *expr.Context, isOnlyStatement bool) error {
 	if t.host.GetPrincipal().Name == "" {
 		return sqlerror.New(pgerrcode.InsufficientPrivilege, "the current role has been dropped or revoked")
 	}
-	if isAlone || !t.host.IsReadCommitted() {
-		return t.executeOnce(ctx, node, evaluation, isAlone)
+	if isOnlyStatement || !t.host.IsReadCommitted() {
+		return t.executeOnce(ctx, node, evaluation, isOnlyStatement)
 	}
 	// After a wait for a lock, the statement starts again from what the holder has committed. It keeps its locks
 	// until its last attempt.
-	fenceCount := len(t.fenceRemovals)
+	initialLocks := t.host.GetLocks().GetSavepoint()
 	for isRestarted := false; ; isRestarted = true {
 		initial := t.captureState()
-		if err := t.executeOnce(ctx, node, evaluation, isAlone); err == nil && isRestarted {
-			return t.unlockUnchangedTables(ctx, fenceCount)
+		if err := t.executeOnce(ctx, node, evaluation, isOnlyStatement); err == nil && isRestarted {
+			t.host.GetLocks().ReleaseUnused(initialLocks, func(id uint32) bool { return t.hasChangedEntry(id) || t.schema.GetObject(id) != nil })
+			return nil
 		} else if !errors.Is(err, ErrChangedDuringLockWait) {
 			return err
 		}
@@ -116,26 +133,37 @@ func (t *Transaction) Execute(ctx context.Context, node *pg.Node, evaluation *ex
 	}
 }
 
-func (t *Transaction) executeOnce(ctx context.Context, node *pg.Node, evaluation *expr.Context, isAlone bool) error {
+func (t *Transaction) executeOnce(ctx context.Context, node *pg.Node, evaluation *expr.Context, isOnlyStatement bool) error {
 	t.schema = t.host.ApplySearchPath(t.schema)
 	t.adoptEarlierAssignments()
 	t.addedForeignKeys = nil
-	s := &statement{Transaction: t, ctx: ctx, evaluation: evaluation, isAlone: isAlone}
-	previous := t.schema
-	err := s.executeNode(node)
-	if err == nil && !isAlone {
-		err = t.lockChangedTables(ctx)
-	}
-	if err != nil {
+	s := &statement{Transaction: t, ctx: ctx, evaluation: evaluation, isOnlyStatement: isOnlyStatement}
+	if err := s.checkVersion3Names(node); err != nil {
 		return err
 	}
-	return t.waitForLockedTables(ctx, previous, !isAlone)
+	if err := s.lockAlteredSequence(node); err != nil {
+		return err
+	}
+	previous := s.schema
+	if err := s.executeNode(node); err != nil {
+		return err
+	}
+	if err := s.storeRenamedLiterals(node, previous); err != nil {
+		return err
+	}
+	// A statement of several steps has cleared it, but is still the only one of its transaction.
+	s.isOnlyStatement = isOnlyStatement
+	return s.lockChangedTables()
 }
 
 func (s *statement) executeNode(node *pg.Node) error {
 	switch kind := node.Node.(type) {
 	case *pg.Node_CreateStmt:
 		return s.createTable(kind.CreateStmt)
+	case *pg.Node_CreateTableAsStmt:
+		return s.createTableAs(kind.CreateTableAsStmt)
+	case *pg.Node_RefreshMatViewStmt:
+		return s.refreshMaterializedView(kind.RefreshMatViewStmt)
 	case *pg.Node_CreateSeqStmt:
 		return s.createSequence(kind.CreateSeqStmt)
 	case *pg.Node_AlterSeqStmt:
@@ -145,28 +173,32 @@ func (s *statement) executeNode(node *pg.Node) error {
 	case *pg.Node_CommentStmt:
 		return s.setComment(kind.CommentStmt)
 	case *pg.Node_CreateRoleStmt:
-		return s.createRole(kind.CreateRoleStmt)
+		return s.getRoles().CreateRole(kind.CreateRoleStmt)
 	case *pg.Node_AlterRoleStmt:
-		return s.alterRole(kind.AlterRoleStmt)
+		return s.getRoles().AlterRole(kind.AlterRoleStmt)
 	case *pg.Node_AlterRoleSetStmt:
-		return s.changeRoleSettings(kind.AlterRoleSetStmt)
+		return s.getRoles().ChangeRoleSettings(kind.AlterRoleSetStmt)
 	case *pg.Node_DropRoleStmt:
-		return s.dropRoles(kind.DropRoleStmt)
+		return s.getRoles().DropRoles(kind.DropRoleStmt)
 	case *pg.Node_DropOwnedStmt:
-		return s.dropOwned(kind.DropOwnedStmt)
+		return s.getRoles().DropOwned(kind.DropOwnedStmt)
 	case *pg.Node_ReassignOwnedStmt:
-		return s.reassignOwned(kind.ReassignOwnedStmt)
+		return s.getRoles().ReassignOwned(kind.ReassignOwnedStmt)
 	case *pg.Node_GrantStmt:
-		return s.changePrivileges(kind.GrantStmt)
+		return s.getRoles().ChangePrivileges(kind.GrantStmt)
 	case *pg.Node_GrantRoleStmt:
-		return s.changeMemberships(kind.GrantRoleStmt)
+		return s.getRoles().ChangeMemberships(kind.GrantRoleStmt)
 	case *pg.Node_AlterDefaultPrivilegesStmt:
-		return s.changeDefaultPrivileges(kind.AlterDefaultPrivilegesStmt)
+		return s.getRoles().ChangeDefaultPrivileges(kind.AlterDefaultPrivilegesStmt)
 	case *pg.Node_AlterOwnerStmt:
 		change := kind.AlterOwnerStmt
-		return s.changeOwner(change.ObjectType, wrapName(change.Relation, change.Object), change.Newowner, false)
+		return s.getRoles().ChangeOwner(change.ObjectType, wrapName(change.Relation, change.Object), change.Newowner, false)
+	case *pg.Node_CreatePublicationStmt:
+		return s.createPublication(kind.CreatePublicationStmt)
+	case *pg.Node_AlterPublicationStmt:
+		return s.alterPublication(kind.AlterPublicationStmt)
 	case *pg.Node_CreateExtensionStmt:
-		return checkExtension(kind.CreateExtensionStmt.Extname)
+		return s.createExtension(kind.CreateExtensionStmt)
 	case *pg.Node_CreateSchemaStmt:
 		return s.createSchema(kind.CreateSchemaStmt)
 	case *pg.Node_AlterObjectSchemaStmt:

@@ -10,31 +10,34 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
-	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/objectlock"
 )
 
-// LockWaiter lets a change of a table's descriptor wait for the transaction that has locked the table, whose commit a new
-// version would refuse.
-type LockWaiter interface {
-	// WaitForTableLock waits if fence, which may be nil, announces another transaction's lock.
-	WaitForTableLock(ctx context.Context, tableID uint32, fence *metapb.WriteFence) (hasWaited bool, err error)
-	// HasWaitedAfterRead reports whether the running query reads a table, and has waited for the lock of a table or a sequence.
-	HasWaitedAfterRead() bool
-	// GetQueryRead describes the running query, or returns nil if that reads no table.
-	GetQueryRead() *QueryRead
-	// ListAssignments returns the transaction's committed setval calls in order.
-	ListAssignments() []SequenceAssignment
-	// GetID returns the transaction ID, or 0 before the first write or row lock.
-	GetID() uint64
+// Locker is a transaction as the holder of locks of tables and sequences.
+type Locker interface {
+	// LockObjects takes locks until the transaction ends, and keeps the snapshot.
+	LockObjects(ctx context.Context, mode metapb.ObjectLockMode, objectIDs ...uint32) error
+	GetLocks() *objectlock.Holder
 }
 
-// QueryRead is the snapshot of a query, and the tables that it reads.
-type QueryRead struct {
-	Catalog   *kv.Catalog
-	Timestamp uint64
-	TableIDs  []uint32
+// backgroundLocker is the Locker of a task without a session.
+type backgroundLocker struct{ holder *objectlock.Holder }
+
+func (m *Manager) newBackgroundLocker() (_ Locker, closeLocker func()) {
+	holder, owner := m.Locks.NewHolder(0, func() uint64 { return 0 }), m.client.NewAdvisoryLocks()
+	holder.SetOwner(owner)
+	return backgroundLocker{holder}, func() {
+		holder.Close()
+		owner.Close()
+	}
 }
+
+func (l backgroundLocker) LockObjects(ctx context.Context, mode metapb.ObjectLockMode, objectIDs ...uint32) error {
+	return l.holder.Acquire(ctx, objectlock.Request{ObjectIDs: objectIDs, Mode: mode})
+}
+
+func (l backgroundLocker) GetLocks() *objectlock.Holder { return l.holder }
 
 // ErrChangedDuringLockWait marks a 40001 that the previous holder of a table's lock has caused, so that a retry can succeed.
 var ErrChangedDuringLockWait = errors.New("the catalog changed during a wait for a table lock")
@@ -46,103 +49,134 @@ func markLockWaitConflict(err error) error {
 	return err
 }
 
-func waitForTableLock(ctx context.Context, waiter LockWaiter, snapshot *kv.Snapshot, tableID uint32) (hasWaited bool, err error) {
-	return waiter.WaitForTableLock(ctx, tableID, snapshot.Catalog.GetTable(tableID).GetWriteFence())
+// commitWithTableLock calls commit, which gives a new version to a table, while locker has a lock of it. The lock waits for the
+// transactions whose commit that version would refuse: a migration of the table and, unless keepsWriters, its writers.
+func commitWithTableLock(ctx context.Context, locker Locker, tableID uint32, keepsWriters bool, commit func() error) error {
+	defer locker.GetLocks().RollBackTo(locker.GetLocks().GetSavepoint())
+	mode := metapb.ModeSchemaChange
+	if keepsWriters {
+		mode = metapb.ModeAccessShare
+	}
+	if err := locker.LockObjects(ctx, mode, tableID); err != nil {
+		return err
+	}
+	return commit()
 }
 
-// waitForLockedTables follows a statement, for the tables that it has changed without locking them. previous has the
-// versions from before the statement. With sharesLocks, later migrations of those tables wait for the transaction, since one of the two
-// commits would be refused.
-func (t *Transaction) waitForLockedTables(ctx context.Context, previous *catalog.Catalog, sharesLocks bool) error {
-	for _, tableID := range slices.Sorted(maps.Keys(t.changes)) {
-		if change := t.changes[tableID]; change.committed == nil || change.lockTimestamp != 0 || previous.GetEntry(tableID) == t.schema.GetEntry(tableID) {
-			continue
-		}
-		hasWaited, err := waitForTableLock(ctx, t.host, t.host.GetReader().Snapshot(), tableID)
-		if hasWaited {
-			err = markLockWaitConflict(t.host.RenewSnapshot(ctx))
-		}
-		if err == nil && sharesLocks {
-			err = t.host.TryShareTableLock(ctx, tableID)
-		}
-		if err != nil {
-			return err
+// lockObjects takes locks, and moves to a later snapshot if it may. It fails with ErrChangedDuringLockWait if the previous
+// holder has changed one of the objects.
+func (t *Transaction) lockObjects(ctx context.Context, mode metapb.ObjectLockMode, objectIDs ...uint32) error {
+	committed, err := t.manager.LoadCatalog(t.host.GetReader().Snapshot())
+	if err != nil {
+		return err
+	}
+	objectIDs = slices.DeleteFunc(objectIDs, func(id uint32) bool { return committed.GetEntry(id) == nil || t.host.GetLocks().IsHeld(id, mode) })
+	if len(objectIDs) == 0 {
+		return nil
+	}
+	if err := t.host.LockObjects(ctx, mode, objectIDs...); err != nil {
+		return err
+	}
+	if err := t.host.RenewSnapshot(ctx); err != nil {
+		return markLockWaitConflict(err)
+	}
+	for _, id := range objectIDs {
+		stored := committed.GetEntry(getStoringEntryID(committed.GetEntry(id)))
+		if t.host.GetReader().Snapshot().Catalog.GetTable(stored.GetID()).GetVersion() != stored.GetVersion() {
+			return markLockWaitConflict(NewConcurrentChangeError(stored))
 		}
 	}
 	return nil
 }
 
-// RemoveStaleFence is for a holder of the table's shared lock, which shows that the owner of fence has released or lost its own.
-func (m *Manager) RemoveStaleFence(ctx context.Context, tableID uint32, fence *metapb.WriteFence) error {
-	return m.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
-		if snapshot.Catalog.GetTable(tableID).GetWriteFence().GetTransactionId() != fence.TransactionId {
-			return nil, nil
-		}
-		return &metapb.CatalogChange{Fences: []*metapb.FenceChange{{TableId: tableID, TransactionId: fence.TransactionId, IsRemoval: true}}}, nil
-	})
+// getStoringEntryID returns the ID of entry or, for the sequence of a column, that of its table.
+func getStoringEntryID(entry catalog.Entry) uint32 {
+	if object, isObject := entry.(*catalog.Object); isObject && object.IsInTable {
+		return object.Dependencies[0].ID
+	}
+	return entry.GetID()
 }
 
-// lockTable makes the writers of a changed table wait until the transaction ends. Correctness does not depend on it: the
-// commit is refused if the table was written all the same.
-func (t *Transaction) lockTable(ctx context.Context, change *pendingChange) error {
-	tableID, transactionID := change.committed.ID, t.host.GetWrites().GetID()
-	return markLockWaitConflict(t.host.LockTable(ctx, tableID, func() error {
-		t.fenceRemovals = append(t.fenceRemovals, &metapb.FenceChange{TableId: tableID, TransactionId: transactionID, IsRemoval: true})
-		if err := t.manager.changeFences(ctx, &metapb.FenceChange{TableId: tableID, TransactionId: transactionID}); err != nil {
+// lockDescriptors is for changes of tables that keep their writers. It waits for the migrations of those tables and, in a
+// larger transaction, makes later changes wait, since one of the two commits would be refused.
+func (s *statement) lockDescriptors(tableIDs ...uint32) error {
+	if s.isOnlyStatement {
+		return s.lockObjects(s.ctx, metapb.ModeAccessShare, tableIDs...)
+	}
+	return s.lockObjects(s.ctx, metapb.ModeShareUpdateExclusive, tableIDs...)
+}
+
+// listUnlockedTables returns the committed tables with a selected change whose writers do not wait for the transaction.
+func (t *Transaction) listUnlockedTables(isSelected func(*pendingChange) bool) (tableIDs []uint32) {
+	for id, change := range t.changes {
+		if change.committed != nil && change.lockTimestamp == 0 && isSelected(change) {
+			tableIDs = append(tableIDs, id)
+		}
+	}
+	return tableIDs
+}
+
+// lockTables waits for the writers of the tables with a selected change, and makes new ones wait until the transaction ends.
+// Correctness does not depend on it: the commit is refused if a table was written all the same.
+func (t *Transaction) lockTables(ctx context.Context, isSelected func(*pendingChange) bool) error {
+	tableIDs := t.listUnlockedTables(isSelected)
+	if len(tableIDs) == 0 {
+		return nil
+	}
+	if !t.manager.hasStrongLocks() {
+		return NewUpgradeRequiredError("a schema change that locks a table")
+	}
+	if err := t.lockObjects(ctx, metapb.ModeSchemaChange, slices.Clone(tableIDs)...); err != nil {
+		return err
+	}
+	timestamp := t.manager.client.Mirror.GetLatestView().Timestamp
+	if t.host.MayChangeSnapshot() {
+		timestamp = t.host.GetReader().Snapshot().Timestamp
+	}
+	for _, id := range tableIDs {
+		t.changes[id].lockTimestamp = timestamp
+	}
+	return nil
+}
+
+// lockChangedTables follows a statement. Meta would refuse the open writers of its tables. Other statements may also
+// copy the rows and drop the originals, and so would lose a write that came between the copy and the commit.
+func (s *statement) lockChangedTables() error {
+	// A later statement could not move the snapshot past its lock, so the parent of a new foreign key is locked now too.
+	locksParents := s.isOnlyStatement || s.host.MayChangeSnapshot() && !s.host.IsReadCommitted()
+	needsLock := func(change *pendingChange) bool {
+		return change.committed != nil && !change.keepsWriters && (locksParents || !change.isOnlyReferenced) && !s.skipsLocksAtVersion3()
+	}
+	// Users take a table and its sequences in either order, so those are locked at once.
+	if sequenceIDs := s.listDroppedSequences(); len(sequenceIDs) > 0 {
+		if err := s.lockObjects(s.ctx, metapb.ModeSchemaChange, append(sequenceIDs, s.listUnlockedTables(needsLock)...)...); err != nil {
 			return err
 		}
-		return t.manager.withSnapshot(ctx, func(reader *kv.Reader) error {
-			change.lockTimestamp = reader.Snapshot().Timestamp
-			return nil
-		})
-	}))
-}
-
-// lockChangedTables follows a statement that is not alone in its transaction. Other statements may copy the rows
-// and drop the originals, and so would lose a write that came between the copy and the commit.
-func (t *Transaction) lockChangedTables(ctx context.Context) error {
-	// A later statement could not move the snapshot past its lock, so the parent of a new foreign key is locked now too.
-	fixesSnapshot := t.host.MayChangeSnapshot() && !t.host.IsReadCommitted()
-	for _, tableID := range slices.Sorted(maps.Keys(t.changes)) {
-		change := t.changes[tableID]
-		if change.committed == nil || change.keepsWriters || change.isOnlyReferenced && !fixesSnapshot {
+	}
+	if err := s.lockTables(s.ctx, needsLock); err != nil {
+		return err
+	}
+	for _, tableID := range slices.Sorted(maps.Keys(s.changes)) {
+		change := s.changes[tableID]
+		if !needsLock(change) {
 			continue
 		}
-		if change.isUnprotected() {
-			if err := t.lockTable(ctx, change); err != nil {
-				return err
-			}
-		}
 		change.protectStaleRead()
-		t.dropAbandonedChecks(ctx, change.working)
+		s.dropAbandonedChecks(s.ctx, change.working)
 		isDiscarded := change.working == nil || change.isTruncated
-		if isDiscarded && t.host.IsCopyOutdated(change.committed) {
-			return newConcurrentChangeError(change.committed)
+		if isDiscarded && s.host.IsCopyOutdated(change.committed) {
+			return NewConcurrentChangeError(change.committed)
 		}
-		if timestamp := t.host.GetCopyTimestamp(tableID); isDiscarded && timestamp != 0 {
+		if timestamp := s.host.GetCopyTimestamp(tableID); isDiscarded && timestamp != 0 {
 			change.requireNoWritesAfter(timestamp)
 		}
 	}
-	return nil
+	return s.lockDescriptors(s.listUnlockedTables(func(*pendingChange) bool { return true })...)
 }
 
-// unlockUnchangedTables releases the locks, after the first fenceCount, that only an earlier attempt of the statement needed.
-func (t *Transaction) unlockUnchangedTables(ctx context.Context, fenceCount int) error {
-	isUnused := func(removal *metapb.FenceChange) bool {
-		return !metapb.IsFenceEntryID(removal.TableId) && t.changes[removal.TableId] == nil
-	}
-	for {
-		index := slices.IndexFunc(t.fenceRemovals[fenceCount:], isUnused)
-		if index < 0 {
-			return nil
-		}
-		index += fenceCount
-		if err := t.manager.changeFences(ctx, t.fenceRemovals[index]); err != nil {
-			return err
-		}
-		t.host.UnlockTable(t.fenceRemovals[index].TableId)
-		t.fenceRemovals = slices.Delete(t.fenceRemovals, index, index+1)
-	}
+// waitForRemainingWriters precedes the commit. It locks the parents of new foreign keys that no statement has read.
+func (t *Transaction) waitForRemainingWriters(ctx context.Context) error {
+	return t.host.LockObjects(ctx, metapb.ModeSchemaChange, t.listUnlockedTables(func(change *pendingChange) bool { return !change.keepsWriters })...)
 }
 
 // declareWrites names the changed tables whose rows the transaction has written, so that a migration that copied one
@@ -162,7 +196,7 @@ func (t *Transaction) LockReferencedTable(ctx context.Context, tableID uint32) (
 	if change == nil || !change.isOnlyReferenced || !change.isUnprotected() {
 		return false, nil
 	}
-	return true, t.lockTable(ctx, change)
+	return true, t.lockTables(ctx, func(other *pendingChange) bool { return other == change })
 }
 
 // RecordRead precedes a query of a table. A fixed snapshot lacks the writes that came before the table's lock.
@@ -187,23 +221,4 @@ func (t *Transaction) GetScanTimestamp() (latest uint64) {
 		latest = max(latest, change.scanTimestamp)
 	}
 	return latest
-}
-
-func (m *Manager) changeFences(ctx context.Context, changes ...*metapb.FenceChange) error {
-	if len(changes) == 0 {
-		return nil
-	}
-	return m.commitChange(ctx, func(*kv.Snapshot) (*metapb.CatalogChange, error) { return &metapb.CatalogChange{Fences: changes}, nil })
-}
-
-// removeAbandonedFences removes the write fences whose transaction no longer pins its snapshot. Their locks ended with it.
-func (m *Manager) removeAbandonedFences(ctx context.Context) error {
-	var removals []*metapb.FenceChange
-	view := m.client.Mirror.GetLatestView()
-	for _, table := range view.Catalog.Tables {
-		if fence := table.WriteFence; fence != nil && fence.Timestamp <= view.GCWatermark {
-			removals = append(removals, &metapb.FenceChange{TableId: table.Id, TransactionId: fence.TransactionId, IsRemoval: true})
-		}
-	}
-	return m.changeFences(ctx, removals...)
 }

@@ -43,24 +43,25 @@ func TestSchemaChangeInTransactionMakesWritersWait(t *testing.T) {
 	expectAfterWait(func() { migrator.MustRun("COMMIT") }, "ERROR 23514")
 	expectAfterWait(func() { migrator.MustRun("ROLLBACK") }, "INSERT 0 1")
 
-	// A writer that did not wait gives way.
-	writer.MustRun("BEGIN; DELETE FROM live WHERE id = 0")
-	migrator.MustRun("BEGIN; CREATE INDEX ON live (kind_id)")
-	writer.Expect("COMMIT", "ERROR 40001")
-	migrator.MustRun("COMMIT")
+	assert.NotContains(t, runAfterWait(writer, migrator, "DELETE FROM live WHERE id = 0", "BEGIN; CREATE INDEX ON live (kind_id); COMMIT"), "ERROR")
 
 	expectAfterWait(c.Gateways[0].Kill, "INSERT 0 1")
 }
 
-// runAfterWait runs waiting, which must wait for the open migration, and commits that.
-func runAfterWait(migrator, other *sqltest.Client, migration, waiting string) (output string) {
-	migrator.MustRun("BEGIN; " + migration)
-	var running sync.WaitGroup
-	running.Go(func() { output = other.Run(waiting) })
-	migrator.WaitUntil("SELECT count(*) FROM pg_locks WHERE NOT granted", "1")
-	migrator.MustRun("COMMIT")
-	running.Wait()
-	return output
+// runAfterWait runs waiting, which must wait for an open transaction of holder with the statements in locking, and commits that.
+func runAfterWait(holder, other *sqltest.Client, locking, waiting string) (output string) {
+	holder.MustRun("BEGIN; " + locking)
+	getOutput := startWaiting(other, holder, waiting)
+	holder.MustRun("COMMIT")
+	return getOutput()
+}
+
+// startWaiting returns when observer sees that text waits for a lock in waiter.
+func startWaiting(waiter, observer *sqltest.Client, text string) (getOutput func() string) {
+	output := make(chan string, 1)
+	go func() { output <- waiter.Run(text) }()
+	observer.WaitUntil("SELECT count(*) FROM pg_locks WHERE NOT granted", "1")
+	return func() string { return <-output }
 }
 
 func TestWaitingConstraintResolvesNamesAgain(t *testing.T) {
@@ -112,6 +113,23 @@ func TestAnalyzeReleasesEachAwaitedTable(t *testing.T) {
 	running.Wait()
 }
 
+func TestAnalyzeOfAllTablesDoesNotRestartAfterAMigration(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	first, second, maintenance := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
+	first.MustRun("CREATE TABLE items (id int)")
+	for _, migration := range []string{"DROP TABLE kinds", "ALTER TABLE kinds RENAME TO labels"} {
+		second.MustRun("CREATE TABLE kinds (id int)")
+		second.MustRun("BEGIN; " + migration)
+		getOutput := startWaiting(maintenance, first, "ANALYZE")
+		// A restart would wait for this lock on the table that is already analyzed.
+		first.MustRun("BEGIN; ALTER TABLE items ADD note text")
+		second.MustRun("COMMIT")
+		assert.Equal(t, "ANALYZE", getOutput(), migration)
+		first.MustRun("ROLLBACK")
+	}
+}
+
 func TestSetvalOfCursorFailsBesideMigration(t *testing.T) {
 	t.Parallel()
 	c := sqltest.StartCluster(t)
@@ -141,29 +159,6 @@ func TestSetvalReadsAgainAfterMigrationEndsDuringItsQuery(t *testing.T) {
 		migrator.MustRun("SELECT pg_advisory_unlock(1)")
 		running.Wait()
 	}
-}
-
-func TestSetvalAfterRestartFollowsOpenUsers(t *testing.T) {
-	t.Parallel()
-	c := sqltest.StartCluster(t)
-	migrator, inserter := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
-	const restart, assignment = "; ALTER SEQUENCE items_id_seq RESTART", "SELECT setval('items_id_seq', (SELECT max(id) FROM items))"
-	migrator.MustRun("CREATE TABLE items (id serial); INSERT INTO items DEFAULT VALUES")
-	inserter.MustRun("BEGIN; SELECT nextval('items_id_seq')")
-	for _, level := range []string{"REPEATABLE READ", "READ COMMITTED"} {
-		migrator.MustRun("BEGIN ISOLATION LEVEL " + level + restart)
-		migrator.Expect("SELECT setval('items_id_seq', 7000)", "7000")
-		migrator.Expect("SET LOCAL lock_timeout = 200", "SET")
-		migrator.Expect(assignment, "1")
-		inserter.MustRun("INSERT INTO items VALUES (0); COMMIT")
-		migrator.Expect("COMMIT", "ERROR 40001")
-		inserter.MustRun("BEGIN; SELECT nextval('items_id_seq')")
-	}
-	migrator.MustRun("BEGIN ISOLATION LEVEL READ COMMITTED" + restart)
-	inserter.MustRun("INSERT INTO items VALUES (50); COMMIT")
-	migrator.Expect(assignment, "50")
-	migrator.MustRun("COMMIT")
-	inserter.Expect("SELECT nextval('items_id_seq')", "51")
 }
 
 func TestMigrationWaitsForOpenChangeOfItsTable(t *testing.T) {

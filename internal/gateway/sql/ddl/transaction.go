@@ -3,7 +3,6 @@ package ddl
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -25,7 +24,7 @@ const (
 
 // Host is the SQL transaction to which a Transaction belongs.
 type Host interface {
-	LockWaiter
+	SequenceAssigner
 	// GetReader returns the reader at the transaction's snapshot.
 	GetReader() *kv.Reader
 	// GetWrites returns the transaction's writes, which it begins if there are none.
@@ -40,26 +39,8 @@ type Host interface {
 	// MayChangeSnapshot reports whether the isolation level lets the current statement move to a later snapshot.
 	MayChangeSnapshot() bool
 	IsReadCommitted() bool
-	// LockTable takes the table's exclusive lock, calls setFence, and moves to a later snapshot if it may.
-	LockTable(ctx context.Context, tableID uint32, setFence func() error) error
-	// UnlockTable undoes a LockTable of the current statement, when that ends.
-	UnlockTable(tableID uint32)
-	// TryShareTableLock takes the table's shared lock until the transaction ends, if that needs no wait.
-	TryShareTableLock(ctx context.Context, tableID uint32) error
-	// ReleaseAwaitedLocks ends the shared locks of WaitForTableLock before the statement does.
-	ReleaseAwaitedLocks()
 	// RenewSnapshot moves to a later snapshot if it may.
 	RenewSnapshot(ctx context.Context) error
-	// LockSequence takes the sequence's exclusive lock, and keeps the snapshot.
-	LockSequence(ctx context.Context, id uint32) error
-	// WaitForRunningSequenceUsers waits, for a limited time, until the other writers that have taken values of the sequence have ended
-	// or wait for a lock.
-	WaitForRunningSequenceUsers(ctx context.Context, id uint32) error
-	// MayHaveSequenceUsers reports whether a setval should wait for other transactions with values of the sequence, except the writers of
-	// lockedTableIDs. Below version.Integrity it is false only if there are none.
-	MayHaveSequenceUsers(ctx context.Context, id uint32, lockedTableIDs []uint32) bool
-	// WaitForSequenceUsers waits, for a limited time, until MayHaveSequenceUsers is false.
-	WaitForSequenceUsers(ctx context.Context, id uint32, lockedTableIDs []uint32) (haveEnded bool, err error)
 	// RecordAssignment adds to the result of ListAssignments.
 	RecordAssignment(assignment SequenceAssignment)
 	// GetCopyTimestamp returns the first snapshot at which a write of another table read the table, or 0.
@@ -91,14 +72,8 @@ type Transaction struct {
 	droppedCounters  []string
 	// retiredCounters has the next value that the commit requires of each replaced counter.
 	retiredCounters map[string]uint64
-	// sequenceLocks has the sequences whose other users wait for the transaction.
-	sequenceLocks []*sequenceLock
 	// alteredCounterIDs has the counters of the sequences whose options the transaction has set, even to the same values.
 	alteredCounterIDs []uint32
-	// fenceRemovals undo the write fences that the transaction may have set.
-	fenceRemovals []*metapb.FenceChange
-	// chosenVariants has the variants of functions that new definitions took from the catalog or the cluster version.
-	chosenVariants catalog.FunctionVariants
 	// addedForeignKeys has those of the latest statement.
 	addedForeignKeys []foreignKeyName
 	// settings is nil unless the transaction has changed those of the database.
@@ -114,10 +89,12 @@ type pendingChange struct {
 	// keepsWriters reports that concurrent writers of committed write correctly for working too.
 	keepsWriters bool
 	isTruncated  bool
+	// hasWritesOfEarlierIdentity reports that the replica identity has changed after the transaction wrote the table.
+	hasWritesOfEarlierIdentity bool
 	// isOnlyReferenced reports that the table would keep its writers, but for the new foreign keys that refer to it.
 	isOnlyReferenced bool
 	// scanTimestamp is the oldest snapshot on whose rows the change relies, or 0. lockTimestamp follows the table's write
-	// fence, or is 0 without a lock. The commit is refused if another transaction has written the table after either.
+	// barrier, or is 0 without a lock. The commit is refused if another transaction has written the table after either.
 	scanTimestamp, lockTimestamp uint64
 	// staleReadTimestamp is a snapshot before lockTimestamp at which a query has read the table, or 0.
 	staleReadTimestamp uint64
@@ -164,6 +141,9 @@ func (t *Transaction) replaceTable(previous, next *catalog.Table, keepsWriters b
 	}
 	change.working, change.keepsWriters = next, change.keepsWriters && keepsWriters
 	change.isOnlyReferenced = change.isOnlyReferenced && keepsWriters
+	if previous != nil && next != nil && !hasSameReplicaIdentity(previous, next) && t.host.HasWritten(next.ID) {
+		change.hasWritesOfEarlierIdentity = true
+	}
 }
 
 // replaceParent gives a new version to the parent of a new foreign key.
@@ -188,7 +168,8 @@ func (t *Transaction) RequiresNoWrites() bool {
 }
 
 // dependOnRows precedes a scan whose result a change of table relies on. It reports whether there can be rows.
-func (s *statement) dependOnRows(table *catalog.Table) (mayHaveRows bool, err error) {
+// parents are locked together with table.
+func (s *statement) dependOnRows(table *catalog.Table, parents ...*catalog.Table) (mayHaveRows bool, err error) {
 	change := s.changes[table.ID]
 	if s.isUnstaged(table.GetPrimaryIndex()) {
 		return false, nil
@@ -196,8 +177,12 @@ func (s *statement) dependOnRows(table *catalog.Table) (mayHaveRows bool, err er
 	// No other transaction sees the rows of a table that this one created or truncated.
 	if change.keepsPrimaryIndex() {
 		// At a fixed snapshot, a lock would not undo the writes since.
-		if change.lockTimestamp == 0 && s.host.MayChangeSnapshot() {
-			if err := s.lockTable(s.ctx, change); err != nil {
+		if s.host.MayChangeSnapshot() {
+			// One request for all tables cannot deadlock with a writer of several.
+			isScanned := func(other *pendingChange) bool {
+				return other == change || !other.keepsWriters && (!other.isOnlyReferenced || slices.Contains(parents, other.working))
+			}
+			if err := s.lockTables(s.ctx, isScanned); err != nil {
 				return false, err
 			}
 		}
@@ -226,8 +211,8 @@ func (t *Transaction) StageIndexes(ctx context.Context) error {
 			return err
 		}
 		staging.ID, staging.Version = id, 1
-		staging.Schema, staging.Name = "", stagingTableName
-		tableChange, err := newTableChange(nil, staging, false)
+		staging.Schema, staging.Name, staging.Statistics = "", stagingTableName, nil
+		tableChange, err := NewTableChange(nil, staging, false)
 		if err != nil {
 			return err
 		}
@@ -237,11 +222,11 @@ func (t *Transaction) StageIndexes(ctx context.Context) error {
 	if len(change.Tables) == 0 {
 		return nil
 	}
-	if err := t.manager.commitChange(ctx, func(*kv.Snapshot) (*metapb.CatalogChange, error) { return change, nil }); err != nil {
+	if err := t.manager.CommitChange(ctx, func(*kv.Snapshot) (*metapb.CatalogChange, error) { return change, nil }); err != nil {
 		return err
 	}
 	// A snapshot brings the new ranges to the gateway's routes.
-	return t.manager.withSnapshot(ctx, func(*kv.Reader) error { return nil })
+	return t.manager.WithSnapshot(ctx, func(*kv.Reader) error { return nil })
 }
 
 func (t *Transaction) markBuilding(index *catalog.Index) {
@@ -260,7 +245,10 @@ func (t *Transaction) listSplitKeys() (keys [][]byte) {
 }
 
 // PrepareCommit adds the changes to the host's writes, which the caller then commits.
-func (t *Transaction) PrepareCommit() error {
+func (t *Transaction) PrepareCommit(ctx context.Context) error {
+	if err := t.waitForRemainingWriters(ctx); err != nil {
+		return err
+	}
 	change, err := t.buildChange()
 	if err == nil {
 		err = checkCatalogSize(t.manager.client.Mirror.GetLatestView().Catalog, change)
@@ -268,10 +256,7 @@ func (t *Transaction) PrepareCommit() error {
 	if err == nil {
 		err = t.guardRequirements(change)
 	}
-	if err == nil {
-		err = t.checkChosenVariants()
-	}
-	if err == nil && (len(change.Tables)+len(change.Fences) > 0 || change.Settings != nil) {
+	if err == nil && (len(change.Tables) > 0 || change.Settings != nil) {
 		t.host.GetWrites().SetCatalogChange(change)
 		t.declareWrites()
 	}
@@ -279,8 +264,8 @@ func (t *Transaction) PrepareCommit() error {
 }
 
 func (t *Transaction) buildChange() (*metapb.CatalogChange, error) {
-	change := &metapb.CatalogChange{SplitKeys: t.listSplitKeys(), Settings: t.settings, Fences: t.fenceRemovals}
-	t.addCounterChanges(change)
+	change := &metapb.CatalogChange{SplitKeys: t.listSplitKeys(), Settings: t.settings}
+	t.AddCounterChanges(change)
 	var changes []*pendingChange
 	for _, table := range t.stagingTables {
 		changes = append(changes, &pendingChange{committed: table})
@@ -291,7 +276,10 @@ func (t *Transaction) buildChange() (*metapb.CatalogChange, error) {
 		}
 	}
 	for _, pending := range changes {
-		tableChange, err := newTableChange(pending.committed, pending.working, pending.keepsWriters)
+		if err := t.checkPublishable(pending); err != nil {
+			return nil, err
+		}
+		tableChange, err := NewTableChange(pending.committed, t.markRewrite(pending), pending.keepsWriters)
 		if err != nil {
 			return nil, err
 		}
@@ -306,19 +294,18 @@ func (t *Transaction) buildChange() (*metapb.CatalogChange, error) {
 		}
 		change.Tables = append(change.Tables, objectChange)
 	}
-	return change, t.addSequenceResets(change)
+	return change, nil
 }
 
 // Rollback removes what the transaction has added to meta. It is safe after a commit with an unknown
 // outcome: it leaves public indexes alone, and otherwise makes that commit fail.
 func (t *Transaction) Rollback() {
-	if len(t.buildingIndexIDs)+len(t.fenceRemovals) == 0 {
+	if len(t.buildingIndexIDs) == 0 {
 		return
 	}
-	indexIDs, fenceRemovals := t.buildingIndexIDs, t.fenceRemovals
+	indexIDs := t.buildingIndexIDs
 	t.manager.undoStep(func(ctx context.Context) error {
-		err := t.manager.removeBuildingIndexes(ctx, func(_ *kv.Snapshot, index *catalog.Index) bool { return slices.Contains(indexIDs, index.ID) })
-		return errors.Join(err, t.manager.changeFences(ctx, fenceRemovals...))
+		return t.manager.removeBuildingIndexes(ctx, func(_ *kv.Snapshot, index *catalog.Index) bool { return slices.Contains(indexIDs, index.ID) })
 	})
 }
 

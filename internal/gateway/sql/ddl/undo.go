@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,8 +21,12 @@ const lockedTablePollInterval = 50 * time.Millisecond
 // errTableLocked defers the removal of an unfinished index or constraint, since a new version of its table would fail the lock's holder.
 var errTableLocked = errors.New("another transaction has locked the table")
 
-func isTableLocked(table *metapb.Table) bool {
-	return table.GetWriteFence() != nil && !table.WriteFence.AdmitsWriters
+// isTableLocked reports whether a transaction may have an uncommitted change of the table that stops its writers.
+func (m *Manager) isTableLocked(tableID uint32) bool {
+	view := m.client.Mirror.GetLatestView()
+	return HasVersion3Lock(view.Catalog, tableID) || slices.ContainsFunc(view.Announcements.Locks, func(lock *metapb.ObjectLock) bool {
+		return lock.State == metapb.LockGranted && lock.Excludes(0, tableID, metapb.ModeAccessShare)
+	})
 }
 
 // undoStep repeats undo, which removes what a failed statement has committed, until it succeeds or gives 40001 because

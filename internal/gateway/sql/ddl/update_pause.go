@@ -10,7 +10,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 )
 
-// A pause of a table's updates is a fence that refuses no commit. Its waiters poll it and join no lock queue, so they are
+// A pause of a table's updates is a barrier that refuses no commit. Its waiters poll it and join no lock queue, so they are
 // never the victims of a deadlock. In turn, it is a lease, and is suspended while its statement waits long for a lock.
 const (
 	pausePollInterval    = 50 * time.Millisecond
@@ -24,9 +24,9 @@ const (
 // PauseUpdates pauses the updates of a table for a transaction that holds the table's lock. Another goroutine calls
 // getLockWait for the duration of the statement's current lock wait. The caller must call resume, even after an error.
 func (m *Manager) PauseUpdates(ctx context.Context, tableID uint32, transactionID uint64, getLockWait func() time.Duration) (resume func(), err error) {
-	pause := &metapb.FenceChange{TableId: tableID, TransactionId: transactionID, AdmitsWriters: true}
-	removal := &metapb.FenceChange{TableId: tableID, TransactionId: transactionID, IsRemoval: true}
-	err = m.changeFences(ctx, pause)
+	pause := &metapb.WriteBarrierChange{TableId: tableID, TransactionId: transactionID, AdmitsWriters: true}
+	removal := &metapb.WriteBarrierChange{TableId: tableID, TransactionId: transactionID, IsRemoval: true}
+	err = m.changeWriteBarriers(ctx, pause)
 	renewalContext, cancel := context.WithCancel(m.client.Context())
 	done := make(chan struct{})
 	go func() {
@@ -36,7 +36,7 @@ func (m *Manager) PauseUpdates(ctx context.Context, tableID uint32, transactionI
 			// If a change fails, the lease expires. A canceled one could follow the final removal.
 			if lockWait := getLockWait(); !isSuspended && lockWait > lockWaitLimit {
 				isSuspended, lockWaitLimit = true, min(2*lockWaitLimit, maxPausedLockWait)
-				_ = m.changeFences(m.client.Context(), removal)
+				_ = m.changeWriteBarriers(m.client.Context(), removal)
 			} else if isSuspended && lockWait < minPausedLockWait || !isSuspended && time.Since(renewalTime) > pauseRenewalInterval {
 				isSuspended, renewalTime = false, time.Now()
 				_ = m.renewPause(m.client.Context(), pause)
@@ -47,18 +47,18 @@ func (m *Manager) PauseUpdates(ctx context.Context, tableID uint32, transactionI
 		cancel()
 		m.undoStep(func(ctx context.Context) error {
 			<-done
-			return m.changeFences(ctx, removal)
+			return m.changeWriteBarriers(ctx, removal)
 		})
 	}, err
 }
 
-// renewPause leaves the fence of another transaction, which has the table's lock if this one has lost it.
-func (m *Manager) renewPause(ctx context.Context, pause *metapb.FenceChange) error {
-	return m.commitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
-		if fence := snapshot.Catalog.GetTable(pause.TableId).GetWriteFence(); fence != nil && fence.TransactionId != pause.TransactionId {
+// renewPause leaves the barrier of another transaction, which has the table's lock if this one has lost it.
+func (m *Manager) renewPause(ctx context.Context, pause *metapb.WriteBarrierChange) error {
+	return m.CommitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
+		if barrier := snapshot.Catalog.GetTable(pause.TableId).GetWriteBarrier(); barrier != nil && barrier.TransactionId != pause.TransactionId {
 			return nil, nil
 		}
-		return &metapb.CatalogChange{Fences: []*metapb.FenceChange{pause}}, nil
+		return &metapb.CatalogChange{WriteBarriers: []*metapb.WriteBarrierChange{pause}}, nil
 	})
 }
 
@@ -73,14 +73,14 @@ type pauseRenewal struct {
 	observedTime time.Time
 }
 
-func (l *PauseLeases) isExpired(tableID uint32, fence *metapb.WriteFence) bool {
+func (l *PauseLeases) isExpired(tableID uint32, barrier *metapb.WriteBarrier) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.renewals == nil {
 		l.renewals = map[uint32]pauseRenewal{}
 	}
-	if l.renewals[tableID].timestamp < fence.Timestamp {
-		l.renewals[tableID] = pauseRenewal{fence.Timestamp, time.Now()}
+	if l.renewals[tableID].timestamp < barrier.Timestamp {
+		l.renewals[tableID] = pauseRenewal{barrier.Timestamp, time.Now()}
 	}
 	return time.Since(l.renewals[tableID].observedTime) > pauseLeaseDuration
 }
@@ -88,19 +88,40 @@ func (l *PauseLeases) isExpired(tableID uint32, fence *metapb.WriteFence) bool {
 // WaitForUpdatePause returns once the table's updates are not paused. It removes a pause whose lease has expired.
 func (m *Manager) WaitForUpdatePause(ctx context.Context, tableID uint32, leases *PauseLeases) error {
 	for {
-		var fence *metapb.WriteFence
-		err := m.withSnapshot(ctx, func(reader *kv.Reader) error {
-			fence = reader.Snapshot().Catalog.GetTable(tableID).GetWriteFence()
+		var barrier *metapb.WriteBarrier
+		err := m.WithSnapshot(ctx, func(reader *kv.Reader) error {
+			barrier = reader.Snapshot().Catalog.GetTable(tableID).GetWriteBarrier()
 			return nil
 		})
-		if err != nil || !fence.GetAdmitsWriters() {
+		if err != nil || !barrier.GetAdmitsWriters() {
 			return err
 		}
-		if leases.isExpired(tableID, fence) {
-			return m.changeFences(ctx, &metapb.FenceChange{TableId: tableID, TransactionId: fence.TransactionId, IsRemoval: true})
+		if leases.isExpired(tableID, barrier) {
+			return m.changeWriteBarriers(ctx, &metapb.WriteBarrierChange{TableId: tableID, TransactionId: barrier.TransactionId, IsRemoval: true})
 		}
 		if wait.Sleep(ctx, pausePollInterval) != nil {
 			return context.Cause(ctx)
 		}
 	}
+}
+
+func (m *Manager) changeWriteBarriers(ctx context.Context, changes ...*metapb.WriteBarrierChange) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	return m.CommitChange(ctx, func(*kv.Snapshot) (*metapb.CatalogChange, error) {
+		return &metapb.CatalogChange{WriteBarriers: changes}, nil
+	})
+}
+
+// removeAbandonedWriteBarriers removes the write barriers whose transaction no longer pins its snapshot. Their locks ended with it.
+func (m *Manager) removeAbandonedWriteBarriers(ctx context.Context) error {
+	var removals []*metapb.WriteBarrierChange
+	view := m.client.Mirror.GetLatestView()
+	for _, table := range view.Catalog.Tables {
+		if barrier := table.WriteBarrier; barrier != nil && barrier.Timestamp <= view.GCWatermark {
+			removals = append(removals, &metapb.WriteBarrierChange{TableId: table.Id, TransactionId: barrier.TransactionId, IsRemoval: true})
+		}
+	}
+	return m.changeWriteBarriers(ctx, removals...)
 }

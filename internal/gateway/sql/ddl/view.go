@@ -9,10 +9,8 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
-	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
-	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
@@ -24,25 +22,17 @@ func (s *statement) createView(node *pg.ViewStmt) error {
 	case len(node.Options) > 0 || node.WithCheckOption != pg.ViewCheckOption_NO_CHECK_OPTION:
 		return sqlerror.NewUnsupported("a view with options")
 	}
-	isLegacy := s.isLegacyDefinition(nil, nil, catalog.FormatDefinitionKey(cmp.Or(node.View.Schemaname, catalog.PublicSchemaName), node.View.Relname))
-	view, dependencies, err := planner.DefineView(s.evaluation, s.schema, node.Query, listNames(node.Aliases), isLegacy)
+	definer := s.newDefiner(catalog.FormatDefinitionKey(cmp.Or(node.View.Schemaname, catalog.PublicSchemaName), node.View.Relname))
+	view, dependencies, err := definer.DefineView(s.schema, node.Query, syntaxtree.ListNames(node.Aliases))
 	if err != nil {
 		return err
 	}
-	if err := s.manager.checkViewColumns(view); err != nil {
+	if err := checkViewColumns(view); err != nil {
 		return err
 	}
 	created, err := s.newObject(catalog.KindView, node.View)
 	if node.Replace && sqlerror.HasCode(err, pgerrcode.DuplicateTable) {
-		err = s.replaceView(node.View, view, dependencies)
-		if view.IsRevised && sqlerror.HasCode(err, pgerrcode.InvalidTableDefinition) {
-			// The columns of a legacy view can have other names and types for the same query.
-			legacy, dependencies, legacyError := planner.DefineView(s.evaluation, s.schema, node.Query, listNames(node.Aliases), true)
-			if legacyError == nil {
-				return s.replaceView(node.View, legacy, dependencies)
-			}
-		}
-		return err
+		return s.replaceView(node.View, view, dependencies)
 	} else if err != nil {
 		return err
 	}
@@ -51,21 +41,10 @@ func (s *statement) createView(node *pg.ViewStmt) error {
 	return nil
 }
 
-func (m *Manager) checkViewColumns(view *catalog.View) error {
+func checkViewColumns(view *catalog.View) error {
 	for _, column := range view.Columns {
 		if column.Type.Kind == types.KindVoid {
 			return sqlerror.Newf(pgerrcode.InvalidTableDefinition, `column "%s" has pseudo-type void`, column.Name)
-		}
-	}
-	return m.checkViewVersion(view)
-}
-
-// checkViewVersion refuses the types that a gateway of the cluster's version may be unable to load.
-func (m *Manager) checkViewVersion(view *catalog.View) error {
-	for _, column := range view.Columns {
-		if (column.Type.CheckColumnType() != nil || column.Type.IsVector) && m.client.Node.GetClusterVersion() < version.Integrity {
-			return sqlerror.Newf(pgerrcode.FeatureNotSupported, `view column "%s" of type %s requires cluster version %d`, column.Name, column.Type, version.Integrity).
-				WithHint("Cast the column to another type, or run ordex admin upgrade.")
 		}
 	}
 	return nil
@@ -90,8 +69,10 @@ func (s *statement) replaceView(name *pg.RangeVar, view *catalog.View, dependenc
 	closesCycle := func(dependency catalog.Dependency) bool {
 		return s.reachesEntry(&catalog.Object{Dependencies: []catalog.Dependency{dependency}}, previous.ID, map[uint32]bool{})
 	}
-	// Without its dependency, a regclass literal is looked up at each use.
-	dependencies = slices.DeleteFunc(dependencies, func(dependency catalog.Dependency) bool { return dependency.IsLiteral && closesCycle(dependency) })
+	// A regclass literal needs its dependency only to restrict DROP.
+	dependencies = slices.DeleteFunc(dependencies, func(dependency catalog.Dependency) bool {
+		return !view.Query.HasReference(catalog.PartRelation, dependency.ID) && closesCycle(dependency)
+	})
 	if slices.ContainsFunc(dependencies, closesCycle) {
 		s.removeLiteralDependencies(dependencies, closesCycle)
 	}
@@ -140,8 +121,7 @@ func (s *statement) removeLiteralDependencies(roots []catalog.Dependency, isSele
 			continue
 		}
 		kept := slices.DeleteFunc(slices.Clone(view.Dependencies), func(dependency catalog.Dependency) bool {
-			// After a rename, only the dependency resolves the literal.
-			return isSelected(dependency) && dependency.Name == catalog.FormatName(s.schema.GetEntry(dependency.ID)) && !readsRelation(view, dependency.ID)
+			return isSelected(dependency) && !view.View.Query.HasReference(catalog.PartRelation, dependency.ID)
 		})
 		if len(kept) < len(view.Dependencies) {
 			next := view.Clone()
@@ -149,22 +129,6 @@ func (s *statement) removeLiteralDependencies(roots []catalog.Dependency, isSele
 			s.replaceObject(view, next)
 		}
 	}
-}
-
-// readsRelation reports whether the query of view has the relation with the ID in a FROM clause.
-func readsRelation(view *catalog.Object, id uint32) (isFound bool) {
-	query, err := parser.ParseQuery(view.View.Query)
-	if err != nil {
-		return true
-	}
-	syntaxtree.Walk(query, func(node *pg.Node) bool {
-		if name := node.GetRangeVar(); name != nil {
-			dependency := catalog.FindDependency(view.Dependencies, catalog.FormatQualifiedName(name.Schemaname, name.Relname))
-			isFound = isFound || dependency != nil && dependency.ID == id
-		}
-		return !isFound
-	})
-	return isFound
 }
 
 // reachesEntry reports whether entry refers to the one with the ID, directly or not.
@@ -181,7 +145,7 @@ func (s *statement) reachesEntry(entry catalog.Entry, id uint32, isVisited map[u
 
 // dropGroupingViews follows the drop of the primary key of table. A view needs that if it groups by it, and selects other columns.
 func (s *statement) dropGroupingViews(table *catalog.Table, command *pg.AlterTableCmd) error {
-	for _, view := range s.schema.ListObjects(catalog.KindView) {
+	for _, view := range s.schema.ListViews() {
 		if !slices.Contains(catalog.ListReferencedIDs(view), table.ID) || !planner.LacksGroupingKey(s.schema, view) {
 			continue
 		}
@@ -195,7 +159,7 @@ func (s *statement) dropGroupingViews(table *catalog.Table, command *pg.AlterTab
 
 // checkNoViewReads precedes a change of the type of a column.
 func (s *statement) checkNoViewReads(table *catalog.Table, position int) error {
-	for _, view := range s.schema.ListObjects(catalog.KindView) {
+	for _, view := range s.schema.ListViews() {
 		for _, dependency := range view.Dependencies {
 			if dependency.ID == table.ID && slices.Contains(dependency.Columns, position) {
 				return sqlerror.New(pgerrcode.FeatureNotSupported, "cannot alter type of a column used by a view or rule").
@@ -204,4 +168,15 @@ func (s *statement) checkNoViewReads(table *catalog.Table, position int) error {
 		}
 	}
 	return nil
+}
+
+// replaceViewQuery takes a view or a materialized view.
+func (s *statement) replaceViewQuery(entry catalog.Entry, query catalog.Definition) {
+	next := catalog.CloneEntry(entry)
+	if table, isMaterialized := next.(*catalog.Table); isMaterialized {
+		table.Materialized.Query = query
+	} else {
+		next.(*catalog.Object).View.Query = query
+	}
+	s.replaceEntry(entry, next)
 }

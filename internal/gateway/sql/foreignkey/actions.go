@@ -3,7 +3,6 @@ package foreignkey
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -12,11 +11,9 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
-// An action runs for a whole batch of keys, whereas PostgreSQL runs all actions of one row before those of the next. If
-// that may be why an action has violated a constraint, the actions are undone and repeated in the order of the rows.
-
-// maxOrderedActionCount bounds the actions that are run singly only to queue further ones in PostgreSQL's order.
-const maxOrderedActionCount = 2048
+// PostgreSQL runs all actions of one row before those of the next. The rows that they change form the next level, in
+// the order of their causes. Here, each action runs for a range of a level's rows. If the order within the range may be
+// why a constraint is violated, the range is undone and halved, so only the violation of a single row stands.
 
 // actionRun runs the actions of one statement's changes, and theirs in turn.
 type actionRun struct {
@@ -24,31 +21,22 @@ type actionRun struct {
 	queue   *Queue
 	changes *Recorder
 	actionProgress
-	actionCount int
-	// sourceNumbers is nil unless the run follows the order of the rows.
 	sourceNumbers map[actionSource]int
-	// orderedActionCount counts towards maxOrderedActionCount.
-	orderedActionCount int
-	// furtherKeyCount is the number of keys with an action that other actions have queued.
-	furtherKeyCount int
-	hasSeveralKeys  bool
-	// mayDependOnOrder reports that an action has had several keys while another could change the violating rows.
-	mayDependOnOrder bool
+	// hasUnorderedKeyUpdates reports that a range had several actions on a row whose key may have been updated. The
+	// next level then has the right keys, but not always PostgreSQL's order. ordersKeyUpdates divides such ranges.
+	hasUnorderedKeyUpdates, ordersKeyUpdates bool
 }
 
 // actionProgress is the part of an actionRun that is undone with its writes.
 type actionProgress struct {
-	// Each element of pending has the batches of one statement.
-	pending [][]*batch
-	// checks has the batches without an action.
-	checks []*batch
-	// queuedBatchCount is the number of batches with an action that have been queued.
-	queuedBatchCount int
-	moves            rowMoves
-	moveBytes        int
+	// nextLevel has the batches with an action, for nextRowCount rows, and checks those without.
+	nextLevel, checks []*batch
+	nextRowCount      int
+	moves             rowMoves
+	moveBytes         int
 }
 
-// actionSource identifies the batch that selectRows has divided. Its parts count as one statement for rowMoves.
+// actionSource identifies the keys that one statement has changed. Their actions count as one statement for rowMoves.
 type actionSource struct {
 	childID      uint32
 	name         string
@@ -56,14 +44,33 @@ type actionSource struct {
 	sourceNumber int
 }
 
-func hasAction(b *batch) bool { return b.getAction() != catalog.NoAction }
+func hasAction(b *batch) bool     { return b.getAction() != catalog.NoAction }
+func isRestriction(b *batch) bool { return b.getAction() == catalog.Restrict }
+func deletesChildren(b *batch) bool {
+	return b.change == parentDeleted && b.OnDelete == catalog.Cascade
+}
 
-// hasOtherAction reports whether another constraint of the batch's child has an action that changes its rows.
-func hasOtherAction(b *batch) bool {
-	changesRows := func(action catalog.Action) bool { return action != catalog.NoAction && action != catalog.Restrict }
-	return slices.ContainsFunc(b.Child.ForeignKeys, func(key catalog.ForeignKey) bool {
-		return key.Name != b.Name && (changesRows(key.OnDelete) || changesRows(key.OnUpdate))
+// mayUpdateKey reports whether the action of b can change a key that other rows refer to.
+func mayUpdateKey(b *batch) bool {
+	return !isRestriction(b) && !deletesChildren(b) && slices.ContainsFunc(b.Child.Indexes, func(index *catalog.Index) bool {
+		return index.Unique && slices.ContainsFunc(index.KeyColumns, func(key catalog.KeyColumn) bool { return slices.Contains(b.Columns, key.Position) })
 	})
+}
+
+// listOtherWriters returns those of parts, except b, that change the child of b.
+func listOtherWriters(parts []*batch, b *batch) []*batch {
+	return slices.DeleteFunc(slices.Clone(parts), func(other *batch) bool { return other == b || other.Child.ID != b.Child.ID || isRestriction(other) })
+}
+
+// mayDetachChildren reports whether b can reset a column by which another of parts finds its children. Their order then decides
+// the result without any violation.
+func mayDetachChildren(parts []*batch, b *batch) bool {
+	isReset := b.getAction() == catalog.SetNull || b.getAction() == catalog.SetDefault
+	return isReset && slices.ContainsFunc(listOtherWriters(parts, b), b.sharesColumnWith)
+}
+
+func (b *batch) sharesColumnWith(other *batch) bool {
+	return slices.ContainsFunc(other.Columns, func(position int) bool { return slices.Contains(b.Columns, position) })
 }
 
 func isViolation(err error) bool {
@@ -71,26 +78,27 @@ func isViolation(err error) bool {
 }
 
 func (r *actionRun) runActions() error {
-	r.pending, r.queuedBatchCount = [][]*batch{r.changes.batches}, countActions(r.changes.batches)
-	if r.queuedBatchCount == 0 {
-		return r.runBatches(r.changes.batches)
+	r.queueBatches(r.changes.batches)
+	if len(r.nextLevel) == 0 {
+		return nil
 	}
-	if slices.ContainsFunc(r.changes.batches, func(b *batch) bool { return b.change == parentUpdated }) && r.changes.reusesKeys() {
+	if slices.ContainsFunc(r.nextLevel, func(b *batch) bool { return b.change == parentUpdated }) && r.changes.reusesKeys() {
 		r.moves = rowMoves{}
 	}
-	undo := r.takeSavepoint()
-	if err := r.runPending(r.runBatches); !r.mayDependOnOrder || !isViolation(err) {
-		return err
+	firstLevel, undo := r.nextLevel, r.takeSavepoint()
+	err := r.runLevels()
+	if r.hasUnorderedKeyUpdates && isViolation(err) {
+		if err := undo(); err != nil {
+			return err
+		}
+		r.ordersKeyUpdates = true
+		err = r.runLevels()
 	}
-	if err := undo(); err != nil {
-		return err
+	for _, b := range firstLevel {
+		r.queue.sizeBytes -= b.sizeBytes
 	}
-	if r.furtherKeyCount > maxOrderedActionCount {
-		// Their order could not be kept to the end.
-		r.orderedActionCount = maxOrderedActionCount
-	}
-	r.pending, r.sourceNumbers = [][]*batch{r.changes.batches}, map[actionSource]int{}
-	return r.runPending(r.runInRowOrder)
+	r.queue.sizeBytes -= r.moveBytes
+	return err
 }
 
 func (r *actionRun) takeSavepoint() (undo func() error) {
@@ -102,140 +110,128 @@ func (r *actionRun) takeSavepoint() (undo func() error) {
 	}
 }
 
-// runPending passes the batches of each statement to run. It leaves r.changes as it is, so that it can be repeated.
-func (r *actionRun) runPending(run func([]*batch) error) error {
-	for isFirst := true; len(r.pending) > 0; isFirst = false {
-		if err := run(r.pending[0]); err != nil {
-			return err
-		}
-		// The batches of r.changes stay in memory for a repetition.
-		if !isFirst {
-			r.queue.sizeBytes -= sumActionBytes(r.pending[0])
-		}
-		r.pending[0], r.pending = nil, r.pending[1:]
-	}
-	r.queue.sizeBytes -= r.moveBytes + sumActionBytes(r.changes.batches)
-	return nil
-}
-
-func (r *actionRun) runBatches(batches []*batch) error {
+func (r *actionRun) queueBatches(batches []*batch) {
 	for _, b := range batches {
 		if b.change != childWritten {
 			r.queue.ownParents = nil
 		}
-		if !hasAction(b) {
+		if hasAction(b) {
+			r.nextLevel = append(r.nextLevel, b)
+		} else {
 			r.checks = append(r.checks, b)
-			continue
 		}
-		r.hasSeveralKeys = r.hasSeveralKeys || len(b.columns[0]) > 1
-		further, err := b.runAction(r.host, r.moves)
+	}
+}
+
+func (r *actionRun) runLevels() error {
+	r.sourceNumbers = map[actionSource]int{}
+	for isFirst := true; len(r.nextLevel) > 0; isFirst = false {
+		level := slices.Clone(r.nextLevel)
+		r.nextLevel, r.nextRowCount = nil, 0
+		for startRow, rowCount := 0, maxBatchKeyCount; len(level) > 0; {
+			parts, endRow := selectRows(level, startRow, rowCount)
+			isDone, err := r.tryRange(parts, endRow-startRow)
+			if err != nil {
+				return err
+			}
+			if !isDone {
+				rowCount = (endRow - startRow) / 2
+				continue
+			}
+			startRow, rowCount = endRow, min(rowCount*2, maxBatchKeyCount)
+			level = slices.DeleteFunc(level, func(b *batch) bool {
+				isFinished := b.rowNumbers[len(b.rowNumbers)-1] < endRow
+				// The batches of r.changes stay in memory for a repetition.
+				if isFinished && !isFirst {
+					r.queue.sizeBytes -= b.sizeBytes
+				}
+				return isFinished
+			})
+		}
+	}
+	return nil
+}
+
+// tryRange runs the actions of rowCount rows. If the range must be divided, it has no effect and reports false.
+func (r *actionRun) tryRange(parts []*batch, rowCount int) (isDone bool, err error) {
+	hasOtherWriter := func(b *batch) bool { return len(listOtherWriters(parts, b)) > 0 }
+	if rowCount == 1 || !slices.ContainsFunc(parts, hasOtherWriter) {
+		return true, r.runParts(parts, true)
+	}
+	if slices.ContainsFunc(parts, func(b *batch) bool { return mayDetachChildren(parts, b) }) {
+		return false, nil
+	}
+	updatesKeys := slices.ContainsFunc(parts, func(b *batch) bool { return mayUpdateKey(b) && hasOtherWriter(b) })
+	undo, previousRowCount := r.takeSavepoint(), r.nextRowCount
+	writers := slices.DeleteFunc(slices.Clone(parts), isRestriction)
+	restrictions := slices.DeleteFunc(slices.Clone(parts), func(b *batch) bool { return !isRestriction(b) })
+	for _, b := range restrictions {
+		if err == nil && hasOtherWriter(b) {
+			err = b.checkNoChildInOrder(r.host, listOtherWriters(parts, b))
+		}
+	}
+	// A concurrent transaction can move a child away from the cascade that the first check relied on, so a second follows.
+	if err == nil {
+		err = r.runParts(append(writers, restrictions...), !updatesKeys)
+	}
+	isUnordered := err == nil && updatesKeys && r.nextRowCount > previousRowCount
+	if isViolation(err) || isUnordered && r.ordersKeyUpdates {
+		return false, undo()
+	}
+	r.hasUnorderedKeyUpdates = r.hasUnorderedKeyUpdates || isUnordered
+	return true, err
+}
+
+// runParts runs the action of each part, and adds the changed rows to the next level. Without sortsByCause, they keep
+// the order of their changes, which matters if a row has changed twice.
+func (r *actionRun) runParts(parts []*batch, sortsByCause bool) error {
+	var results []*Recorder
+	for _, b := range parts {
+		further, err := b.runAction(r.host, r.moves, &causeFinder{parts: parts, action: b})
 		if err != nil {
-			r.mayDependOnOrder = r.hasSeveralKeys && hasOtherAction(b) && r.queuedBatchCount > 1
 			return err
 		}
 		if further != nil {
 			r.queueChanges(b, further)
+			results = append(results, further)
 		}
 	}
+	r.nextRowCount = numberRows(results, r.nextRowCount, sortsByCause)
 	return nil
 }
 
 // queueChanges follows the action of b, which has made the changes further.
 func (r *actionRun) queueChanges(b *batch, further *Recorder) {
-	r.actionCount++
-	sourceNumber := r.actionCount
-	if r.sourceNumbers != nil {
-		source := actionSource{b.Child.ID, b.Name, b.change, b.sourceNumber}
-		sourceNumber = cmp.Or(r.sourceNumbers[source], sourceNumber)
-		r.sourceNumbers[source] = sourceNumber
-	}
+	source := actionSource{b.Child.ID, b.Name, b.change, b.sourceNumber}
+	r.sourceNumbers[source] = cmp.Or(r.sourceNumbers[source], len(r.sourceNumbers)+1)
 	for _, next := range further.batches {
-		next.sourceNumber = sourceNumber
-		r.furtherKeyCount += len(next.rowNumbers)
+		next.sourceNumber = r.sourceNumbers[source]
 	}
 	if further.moves != nil {
 		further.moves.apply()
 		r.moveBytes += further.moves.sizeBytes
 	}
-	r.queue.sizeBytes += further.sizeBytes
+	r.queue.sizeBytes += further.sizeBytes - len(further.causes)*causeBytes
 	r.queue.unvalidatedWrites = append(r.queue.unvalidatedWrites, further.unvalidatedWrites...)
-	r.pending, r.queuedBatchCount = append(r.pending, further.batches), r.queuedBatchCount+countActions(further.batches)
+	r.queueBatches(further.batches)
 }
 
-// runInRowOrder runs the actions of ever longer ranges of rows. It undoes and halves a range that violates a constraint, so only
-// the violation of a single row stands. It does the same if a range queues further actions, whose order depends on it.
-func (r *actionRun) runInRowOrder(batches []*batch) error {
-	if err := r.runBatches(slices.DeleteFunc(slices.Clone(batches), hasAction)); err != nil {
-		return err
-	}
-	for startRow, rowCount := 0, 1; ; {
-		parts, endRow := selectRows(batches, startRow, rowCount)
-		if len(parts) == 0 {
-			return nil
-		}
-		var undo func() error
-		if rowCount > 1 {
-			undo = r.takeSavepoint()
-		}
-		previousBatchCount := r.queuedBatchCount
-		err := r.runBatches(parts)
-		needsOrder := err == nil && r.queuedBatchCount > previousBatchCount && r.orderedActionCount < maxOrderedActionCount
-		if needsOrder {
-			r.orderedActionCount += len(parts) + r.queuedBatchCount - previousBatchCount
-		}
-		switch {
-		case undo != nil && (needsOrder || isViolation(err)):
-			err, rowCount = undo(), rowCount/2
-		case needsOrder:
-			startRow = endRow
-		default:
-			startRow, rowCount = endRow, rowCount*2
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
-
-// countActions returns the number of batches with an action.
-func countActions(batches []*batch) (batchCount int) {
-	for _, b := range batches {
-		if hasAction(b) {
-			batchCount++
-		}
-	}
-	return batchCount
-}
-
-func sumActionBytes(batches []*batch) (sizeBytes int) {
-	for _, b := range batches {
-		if hasAction(b) {
-			sizeBytes += b.sizeBytes
-		}
-	}
-	return sizeBytes
-}
-
-// selectRows returns, in the order of the constraints, the parts of batches with the actions of rowCount consecutive rows. The
-// first is the earliest row from startRow on that has an action, and endRow follows the last.
+// selectRows returns, in the order of the constraints, the parts of batches with the actions of up to rowCount rows
+// from startRow on. endRow follows the last.
 func selectRows(batches []*batch, startRow, rowCount int) (parts []*batch, endRow int) {
-	endRow = math.MaxInt
-	for _, b := range batches {
-		if start, _ := slices.BinarySearch(b.rowNumbers, startRow); start < len(b.rowNumbers) {
-			endRow = min(endRow, b.rowNumbers[start]+rowCount)
-		}
-	}
 	for _, b := range batches {
 		start, _ := slices.BinarySearch(b.rowNumbers, startRow)
-		end, _ := slices.BinarySearch(b.rowNumbers, endRow)
+		end, _ := slices.BinarySearch(b.rowNumbers, startRow+rowCount)
 		if start == end {
 			continue
 		}
-		part := &batch{Reference: b.Reference, change: b.change, sourceNumber: b.sourceNumber, referenceIndex: b.referenceIndex}
+		part := &batch{
+			Reference: b.Reference, change: b.change, sourceNumber: b.sourceNumber, referenceIndex: b.referenceIndex, rowNumbers: b.rowNumbers[start:end],
+		}
 		for _, values := range b.columns {
 			part.columns = append(part.columns, values[start:end])
 		}
-		parts = append(parts, part)
+		parts, endRow = append(parts, part), max(endRow, b.rowNumbers[end-1]+1)
 	}
 	slices.SortStableFunc(parts, func(a, b *batch) int { return cmp.Compare(a.referenceIndex, b.referenceIndex) })
 	return parts, endRow

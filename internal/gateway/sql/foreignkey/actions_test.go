@@ -15,6 +15,8 @@ import (
 
 // countingHost has one child, which refers to violatingKey and cannot be updated.
 type countingHost struct {
+	Host
+
 	violatingKey   types.Datum
 	statementCount int
 }

@@ -35,7 +35,7 @@ func (q *Queue) Enforce(host Host, changes *Recorder) error {
 	if err := run.runActions(); err != nil {
 		return err
 	}
-	return q.checkOrDefer(host, run.checks, run.actionCount > 0)
+	return q.checkOrDefer(host, run.checks, len(run.sourceNumbers) > 0)
 }
 
 // checkOrDefer makes the checks that are due. mayBeOutdated reports that rows may have changed again since their batch.
@@ -85,6 +85,13 @@ func (q *Queue) SetConstraints(host Host, schema *catalog.Catalog, names []strin
 	}
 	checks := mergeBatches(schema, q.deferred)
 	q.deferred = nil
+	if len(checks) == 0 {
+		return nil
+	}
+	checks, err := q.lockParents(host.BeginParentLocks(), checks, &q.sizeBytes)
+	if err != nil {
+		return err
+	}
 	return q.checkOrDefer(host, checks, true)
 }
 

@@ -1,7 +1,8 @@
 // Package foreignkey enforces foreign keys.
 //
-// A Recorder collects the keys that a statement's rows add or remove. Once the statement holds its locks,
-// a Queue checks them, and runs their actions, in batches. Each batch is an ordinary statement of the
+// A Recorder collects the keys that a statement's rows add or remove. Parents that exist are locked by their
+// primary keys, together with the statement's own keys. A Queue then makes the other checks, and runs the
+// actions, in batches. Each such batch is an ordinary statement of the
 // same transaction, so it has the planner's lookup joins and the restarts of READ COMMITTED.
 //
 // A child locks its parent in mode KEY SHARE, so children of one parent wait neither for each other nor
@@ -10,6 +11,7 @@
 package foreignkey
 
 import (
+	"cmp"
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/data/types"
@@ -42,7 +44,7 @@ type batch struct {
 	sizeBytes int
 	// sourceNumber tells apart the statements of one Enforce whose changes made the batches.
 	sourceNumber int
-	// rowNumbers has the number of each key's row in its statement, and is nil without an action.
+	// rowNumbers has the number of each key's row among those with an action, ascending. It is nil without an action.
 	rowNumbers     []int
 	referenceIndex int
 }
@@ -58,6 +60,13 @@ type Recorder struct {
 	sizeBytes   int
 	// rowCount includes the rows that AcceptsUpdate has refused.
 	rowCount int
+	// actionRowCount counts the earlier rows with an action, and hasActionKey reports that the current one has one.
+	actionRowCount int
+	hasActionKey   bool
+	// causeFinder is nil for a client's statement. Otherwise, causes has an element for each row with an action.
+	causeFinder *causeFinder
+	causes      []cause
+	environment *types.Environment
 	// moves is nil unless the statement is an action whose rows are tracked.
 	moves             *statementMoves
 	unvalidatedWrites []unvalidatedWrite
@@ -65,15 +74,29 @@ type Recorder struct {
 
 // NewRecorder returns a recorder of the rows of table, or nil if no foreign key concerns it. statement is nil
 // for a client's statement.
-func NewRecorder(schema *catalog.Catalog, table *catalog.Table, statement *Statement) *Recorder {
+func NewRecorder(schema *catalog.Catalog, table *catalog.Table, statement *Statement, environment *types.Environment) *Recorder {
 	references := schema.ListReferences(table.GetKey())
 	if len(references) == 0 {
 		return nil
 	}
 	r := &Recorder{table: table, references: references, openBatches: make([][changeCount]*batch, len(references))}
-	if statement != nil && statement.earlierMoves != nil {
+	if statement == nil {
+		return r
+	}
+	r.causeFinder, r.environment = statement.causeFinder, environment
+	if statement.earlierMoves != nil {
 		r.moves = &statementMoves{action: statement.batch, earlier: statement.earlierMoves, added: rowMoves{}}
 	}
+	return r
+}
+
+// ContinueWith returns the recorder of both the changes so far and those of next, which is new and belongs to another part of the
+// same statement. Either may be nil.
+func (r *Recorder) ContinueWith(next *Recorder) *Recorder {
+	if r == nil || next == nil {
+		return cmp.Or(r, next)
+	}
+	r.table, r.references, r.openBatches = next.table, next.references, next.openBatches
 	return r
 }
 
@@ -104,6 +127,13 @@ func (r *Recorder) ObserveRow(oldRow, newRow []types.Datum) {
 		}
 		if reference.Child.ID == r.table.ID {
 			r.observeChild(index, oldRow, newRow)
+		}
+	}
+	if r.hasActionKey {
+		r.actionRowCount, r.hasActionKey = r.actionRowCount+1, false
+		if r.causeFinder != nil {
+			r.causes = append(r.causes, r.causeFinder.findCause(oldRow, r.environment))
+			r.sizeBytes += causeBytes
 		}
 	}
 }
@@ -198,7 +228,7 @@ func (r *Recorder) addKey(referenceIndex int, kind change, positions []int, rows
 		}
 	}
 	if hasAction(b) {
-		b.rowNumbers = append(b.rowNumbers, r.rowCount)
+		b.rowNumbers, r.hasActionKey = append(b.rowNumbers, r.actionRowCount), true
 		sizeBytes += rowNumberBytes
 	}
 	b.sizeBytes += sizeBytes

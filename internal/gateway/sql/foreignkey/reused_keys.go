@@ -60,23 +60,24 @@ func (m *statementMoves) apply() {
 
 // reusesKeys reports whether a column that an action follows has gained a value that another row has lost.
 func (r *Recorder) reusesKeys() bool {
-	oldValues, newValues := map[int][]types.Datum{}, map[int][]types.Datum{}
+	oldValues, newValues := map[*catalog.Column][]types.Datum{}, map[*catalog.Column][]types.Datum{}
 	for _, b := range r.batches {
 		if b.change != parentUpdated || b.OnUpdate == catalog.NoAction {
 			continue
 		}
 		for i, position := range b.ParentColumns {
+			column := &b.Parent.Columns[position]
 			for index, oldValue := range b.columns[i] {
 				if newValue := b.columns[len(b.ParentColumns)+i][index]; !newValue.IsNull() && !newValue.IsIdentical(oldValue) {
-					oldValues[position], newValues[position] = append(oldValues[position], oldValue), append(newValues[position], newValue)
+					oldValues[column], newValues[column] = append(oldValues[column], oldValue), append(newValues[column], newValue)
 				}
 			}
 		}
 	}
-	for position, values := range oldValues {
-		compare := types.GetComparator(r.table.Columns[position].Type)
+	for column, values := range oldValues {
+		compare := types.GetComparator(column.Type)
 		slices.SortFunc(values, compare)
-		for _, value := range newValues[position] {
+		for _, value := range newValues[column] {
 			if _, isFound := slices.BinarySearchFunc(values, value, compare); isFound {
 				return true
 			}

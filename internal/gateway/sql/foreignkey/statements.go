@@ -3,6 +3,7 @@ package foreignkey
 import (
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -27,6 +28,8 @@ type Statement struct {
 	batch *batch
 	// earlierMoves is nil unless the rows that the statement updates are tracked.
 	earlierMoves rowMoves
+	// causeFinder is nil unless the statement is an action.
+	causeFinder *causeFinder
 }
 
 // CheckCatalog fails with 40001 unless the statement's constraint exists in schema, and Text names its tables and columns.
@@ -51,6 +54,8 @@ func haveSameNames(earlier, current *catalog.Table, positions []int) bool {
 type Host interface {
 	// RunStatement returns the rows of statement, and its changes, which may be nil.
 	RunStatement(statement Statement) (rows [][]types.Datum, changes *Recorder, err error)
+	// BeginParentLocks starts a statement that only locks parents.
+	BeginParentLocks() ParentLocker
 	// TakeWriteSavepoint returns the function that undoes the writes and locks of the later statements.
 	TakeWriteSavepoint() (undo func() error)
 	// IsReadCommitted reports whether every statement has a new snapshot.
@@ -84,22 +89,24 @@ func IsRoundedToReal(reference *catalog.Reference, index int) bool {
 	return reference.Parent.Columns[reference.ParentColumns[index]].Type == types.Float4 && child != types.Float4 && child != types.Float8
 }
 
-// formatMatch compares the keys with the columns of table at positions.
-func (b *batch) formatMatch(alias string, table *catalog.Table, positions []int, operator string) string {
+// formatMatch compares the keys in the relation keyAlias with the columns of table at positions.
+func (b *batch) formatMatch(keyAlias, alias string, table *catalog.Table, positions []int, operator string) string {
 	parts := make([]string, len(positions))
 	for i, position := range positions {
 		cast := ""
 		if IsRoundedToReal(b.Reference, i) {
 			cast = "::pg_catalog.float4"
 		}
-		parts[i] = fmt.Sprintf("%s.%s%s %s k.key%d%s", alias, quoteName(table.Columns[position].Name), cast, operator, i, cast)
+		parts[i] = fmt.Sprintf("%s.%s%s %s %s.key%d%s", alias, quoteName(table.Columns[position].Name), cast, operator, keyAlias, i, cast)
 	}
 	return strings.Join(parts, " AND ")
 }
 
-func (b *batch) formatChildMatch() string { return b.formatMatch("c", b.Child, b.Columns, "=") }
+func (b *batch) formatChildMatch() string { return b.formatMatch("k", "c", b.Child, b.Columns, "=") }
 
-func (b *batch) formatParentMatch() string { return b.formatMatch("p", b.Parent, b.ParentColumns, "=") }
+func (b *batch) formatParentMatch() string {
+	return b.formatMatch("k", "p", b.Parent, b.ParentColumns, "=")
+}
 
 // getSource returns the table and the columns from which the keys come.
 func (b *batch) getSource() (*catalog.Table, []int) {
@@ -111,21 +118,28 @@ func (b *batch) getSource() (*catalog.Table, []int) {
 
 // newStatement returns the statement that has the relation k between prefix and suffix.
 func (b *batch) newStatement(prefix, suffix string) Statement {
+	statement := Statement{batch: b}
+	statement.Text = prefix + " " + statement.addKeys(b, "k", func(keyIndex int) int { return keyIndex }) + " " + suffix
+	return statement
+}
+
+// addKeys adds the keys of b as parameters, and returns their relation. Its column index has the results of getIndex.
+func (s *Statement) addKeys(b *batch, alias string, getIndex func(keyIndex int) int) string {
+	addArray := func(elementType types.Type, values []types.Datum) string {
+		s.ParameterTypes, s.Parameters = append(s.ParameterTypes, elementType.Array()), append(s.Parameters, types.NewArray(values))
+		return fmt.Sprintf("$%d", len(s.Parameters))
+	}
 	table, positions := b.getSource()
 	indexes := make([]types.Datum, len(b.columns[0]))
-	for index := range indexes {
-		indexes[index] = types.NewInt(int64(index))
+	for keyIndex := range indexes {
+		indexes[keyIndex] = types.NewInt(int64(getIndex(keyIndex)))
 	}
-	statement := Statement{ParameterTypes: []types.Type{types.Int4.Array()}, Parameters: []types.Datum{types.NewArray(indexes)}, batch: b}
-	arguments, names := "$1", "index"
+	arguments, names := addArray(types.Int4, indexes), "index"
 	for i, values := range b.columns {
-		statement.ParameterTypes = append(statement.ParameterTypes, table.Columns[positions[i%len(positions)]].Type.Base().Array())
-		statement.Parameters = append(statement.Parameters, types.NewArray(values))
-		arguments += fmt.Sprintf(", $%d", i+2)
+		arguments += ", " + addArray(table.Columns[positions[i%len(positions)]].Type.Base(), values)
 		names += fmt.Sprintf(", %s%d", []string{"key", "new_key"}[i/len(positions)], i%len(positions))
 	}
-	statement.Text = prefix + " unnest(" + arguments + ") k (" + names + ") " + suffix
-	return statement
+	return "unnest(" + arguments + ") " + alias + " (" + names + ")"
 }
 
 // listOrphans locks the parents, and returns the indexes of the keys that have none.
@@ -157,7 +171,7 @@ func (b *batch) selectKeys(indexes []int) *batch {
 func (b *batch) checkChildrenAreGone(host Host) error {
 	match := b.formatChildMatch()
 	if b.IsMatchFull {
-		match = b.formatMatch("c", b.Child, b.Columns, "IS NOT DISTINCT FROM")
+		match = b.formatMatch("k", "c", b.Child, b.Columns, "IS NOT DISTINCT FROM")
 	}
 	return b.requireNoRow(host, b.newStatement("SELECT k.index FROM", "JOIN "+quoteTable(b.Child)+" c ON "+match+" LIMIT 1"))
 }
@@ -170,6 +184,28 @@ func (b *batch) checkNoChild(host Host) error {
 	}
 	statement := b.newStatement("SELECT k.index FROM", suffix+" LIMIT 1 FOR KEY SHARE OF c")
 	statement.NeedsNewSnapshot = true
+	return b.requireNoRow(host, statement)
+}
+
+// checkNoChildInOrder precedes writers, which change the same child. It accepts only the children that they delete
+// before the turn of the key that those refer to.
+func (b *batch) checkNoChildInOrder(host Host, writers []*batch) error {
+	statement, mayLoseChildren := b.newStatement("SELECT k.index FROM", "JOIN "+quoteTable(b.Child)+" c ON "+b.formatChildMatch()+" WHERE true"), false
+	for _, writer := range writers {
+		if !deletesChildren(writer) {
+			mayLoseChildren = mayLoseChildren || b.sharesColumnWith(writer)
+			continue
+		}
+		keys := statement.addKeys(writer, "w", func(writerIndex int) int {
+			return sort.Search(len(b.rowNumbers), func(keyIndex int) bool { return compareCauses(writer.getCause(writerIndex), b.getCause(keyIndex)) < 0 })
+		})
+		statement.Text += " AND NOT EXISTS (SELECT FROM " + keys + " WHERE " + writer.formatMatch("w", "c", b.Child, writer.Columns, "=") + " AND w.index <= k.index)"
+		mayLoseChildren = true
+	}
+	if !mayLoseChildren {
+		return nil
+	}
+	statement.Text += " LIMIT 1"
 	return b.requireNoRow(host, statement)
 }
 
@@ -193,7 +229,7 @@ func (b *batch) countLatestChildren(host Host) (int, error) {
 }
 
 // runAction returns the changes that it has made to the child, or nil for RESTRICT. moves may be nil.
-func (b *batch) runAction(host Host, moves rowMoves) (changes *Recorder, err error) {
+func (b *batch) runAction(host Host, moves rowMoves, causes *causeFinder) (changes *Recorder, err error) {
 	action, child := b.getAction(), quoteTable(b.Child)
 	if action == catalog.Restrict {
 		return nil, b.checkNoChild(host)
@@ -208,12 +244,12 @@ func (b *batch) runAction(host Host, moves rowMoves) (changes *Recorder, err err
 		}
 	}
 	prefix := "DELETE FROM " + child + " c USING"
-	if action != catalog.Cascade || b.change == parentUpdated {
+	if !deletesChildren(b) {
 		format := map[catalog.Action]string{catalog.Cascade: "%s = k.new_key%d", catalog.SetNull: "%[1]s = NULL", catalog.SetDefault: "%[1]s = DEFAULT"}[action]
 		prefix = "UPDATE " + child + " c SET " + formatEach(b.Child, b.Columns, format, ", ") + " FROM"
 	}
 	statement := b.newStatement(prefix, "WHERE "+b.formatChildMatch())
-	statement.earlierMoves = moves
+	statement.earlierMoves, statement.causeFinder = moves, causes
 	_, changes, err = host.RunStatement(statement)
 	switch {
 	case err != nil:

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 )
 
@@ -33,5 +35,40 @@ func TestDoNothingFollowsOutcomeOfIndexBuild(t *testing.T) {
 		statements.Wait()
 		writer.Expect("COMMIT", "COMMIT")
 		observer.Expect("SELECT count(*) FROM items", test.rowCount)
+	}
+}
+
+func TestAcceptedInsertCommitsBesideIndexBuild(t *testing.T) {
+	c := sqltest.StartCluster(t)
+	builder, writer := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
+	writer.MustRun("CREATE TABLE items (id int PRIMARY KEY, code int); INSERT INTO items SELECT n, n FROM generate_series(1, 50000) n")
+	cancelBuild := "SELECT pg_cancel_backend(" + builder.MustRun("SELECT pg_backend_pid()") + ")"
+	for _, test := range []struct{ clause, beforeCommit, buildOutput string }{
+		{"ON CONFLICT DO NOTHING", "", "ERROR 23505"}, {"", cancelBuild, "ERROR 57014"},
+	} {
+		builder.MustRun("DROP INDEX IF EXISTS by_code; DELETE FROM items WHERE id = 0")
+		for _, store := range c.Stores {
+			store.Pause()
+		}
+		getBuildOutput := sync.OnceValue(func() string { return builder.Run("CREATE UNIQUE INDEX by_code ON items (code)") })
+		go getBuildOutput()
+		writer.WaitUntil("SELECT building_index_count FROM ordex_tables WHERE name = 'items'", "1")
+		for _, store := range c.Stores {
+			store.Resume()
+		}
+		// An insert that finds the entry of row 5 waits for the build instead.
+		if writer.Run("BEGIN; INSERT INTO items VALUES (0, 5) "+test.clause) != "BEGIN\nINSERT 0 1" {
+			writer.MustRun("ROLLBACK")
+			require.Equal(t, "CREATE INDEX", getBuildOutput())
+			continue
+		}
+		// The build has added that entry once it waits for the writer.
+		writer.WaitUntil("SELECT count(*) FROM pg_locks WHERE NOT granted", "1")
+		if test.beforeCommit != "" {
+			writer.MustRun(test.beforeCommit)
+			getBuildOutput()
+		}
+		writer.Expect("COMMIT", "COMMIT")
+		require.Equal(t, test.buildOutput, getBuildOutput())
 	}
 }

@@ -41,7 +41,7 @@ type Execution struct {
 	trackedKeys map[string]bool
 }
 
-// Begin starts statement. table is its compiled target, or nil if it has no Mutation.
+// Begin starts statement or, before End, its next part. table is its compiled target, or nil if it has no Mutation.
 func (e *Execution) Begin(sink Sink, host StatementHost, statement *planner.Statement, table *Table, ctx *expr.Context) {
 	e.Sink, e.statementHost, e.context = sink, host, ctx
 	e.SetHost(host)
@@ -54,6 +54,7 @@ func (e *Execution) End() {
 	writer.Sink, writer.Observer = nil, nil
 	writer.writtenBytes, writer.host = 0, nil
 	writer.computer, writer.oldComputer = encoding.Computer{}, encoding.Computer{}
+	writer.terms, writer.oldTerms = encoding.TermList{}, encoding.TermList{}
 	if cap(writer.key)+cap(writer.value)+cap(writer.oldValue) > maxReusedBytes {
 		writer = Writer{}
 	}
@@ -72,7 +73,10 @@ func (e *Execution) ApplyRow(row []types.Datum) (isAffected bool, err error) {
 		return true, nil
 	case mutation.OnConflict != nil:
 		return e.resolveConflict(mutation, row)
+	case e.statement.Kind != planner.Insert && e.isChangedByOtherPart(mutation, row[mutation.OldOffset:]):
+		return false, nil
 	case e.statement.Kind == planner.Delete:
+		e.recordOverlap(mutation, row[mutation.OldOffset:], nil)
 		e.DeleteRow(mutation.Table, row[mutation.OldOffset:])
 		return true, nil
 	case e.statement.Kind == planner.Update && e.Observer != nil && !e.Observer.AcceptsUpdate(row[mutation.OldOffset:], row[mutation.NewOffset:]):
@@ -82,12 +86,17 @@ func (e *Execution) ApplyRow(row []types.Datum) (isAffected bool, err error) {
 }
 
 func (e *Execution) writeRow(mutation *planner.Mutation, row []types.Datum, isUpdate bool) error {
+	var oldRow []types.Datum
+	if isUpdate {
+		oldRow = row[mutation.OldOffset:]
+	}
 	newRow := row[mutation.NewOffset:]
-	if err := e.table.CheckRow(e.context, newRow); err != nil {
+	if err := e.table.checkChangedRow(e.context, oldRow, newRow); err != nil {
 		return err
 	}
+	e.recordOverlap(mutation, oldRow, newRow)
 	if isUpdate {
-		return e.UpdateRow(mutation.Table, row[mutation.OldOffset:], newRow)
+		return e.UpdateRow(mutation.Table, oldRow, newRow)
 	}
 	return e.InsertRow(mutation.Table, newRow)
 }
@@ -117,8 +126,11 @@ func (e *Execution) resolveConflict(mutation *planner.Mutation, row []types.Datu
 		if e.encodeUniqueKey(arbiter, proposedRow) && len(e.key) <= MaxKeyBytes {
 			e.Sink.CheckNotDeleted(e.key)
 		}
-		return false, nil
+		return false, e.checkNotVacatedByOtherPart(mutation, arbiter, proposedRow)
 	case action != planner.InsertRow && e.IsKeyVacated(clause.Arbiters[0], proposedRow):
+		if mutation.FollowsOverlap {
+			return false, errVacatedByOtherPart
+		}
 		// A subquery made the plan choose the action before the earlier row was applied.
 		return false, sqlerror.NewUnsupported("a subquery in an ON CONFLICT DO UPDATE that changes a key which a later row proposes again")
 	case action == planner.SkipRow:
@@ -212,7 +224,7 @@ func (e *Execution) recordKeys(arbiters []*catalog.Index, row []types.Datum, isT
 		e.writtenKeys = map[string]bool{}
 	}
 	for _, index := range arbiters {
-		if e.encodeUniqueKey(index, row) {
+		if index.Unique && e.encodeUniqueKey(index, row) {
 			e.writtenKeys[string(e.key)] = isTaken
 			e.writtenKeyBytes += len(e.key) + keyOverheadBytes
 		}

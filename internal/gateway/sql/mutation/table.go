@@ -20,7 +20,6 @@ import (
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
-	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 )
 
@@ -30,7 +29,7 @@ const maxDetailValueLength = 64
 // Table is a table with its constraints compiled. It is immutable.
 type Table struct {
 	*catalog.Table
-	notNullPositions []int
+	notNullPositions, arrayPositions []int
 	// checks is parallel to Checks.
 	checks []expr.Expr
 }
@@ -42,13 +41,12 @@ func Compile(table *catalog.Table) (*Table, error) {
 		if column.NotNull {
 			result.notNullPositions = append(result.notNullPositions, position)
 		}
+		if column.Type.IsArray {
+			result.arrayPositions = append(result.arrayPositions, position)
+		}
 	}
 	for _, check := range table.Checks {
-		node, err := parser.ParseExpression(check.Expression)
-		if err != nil {
-			return nil, err
-		}
-		condition, err := planner.BindCheck(planner.RemoveRefusedCollations(node, table), table, !check.IsRevised)
+		condition, err := planner.BindCheck(table, check.Expression)
 		if err != nil {
 			return nil, err
 		}
@@ -57,8 +55,18 @@ func Compile(table *catalog.Table) (*Table, error) {
 	return result, nil
 }
 
-// CheckRow returns the error of the first NOT NULL or CHECK constraint that row violates.
+// CheckRow returns the error of the first NOT NULL or CHECK constraint that row violates, or of a value that cannot be stored.
 func (t *Table) CheckRow(ctx *expr.Context, row []types.Datum) error {
+	return t.checkChangedRow(ctx, nil, row)
+}
+
+// checkChangedRow is CheckRow for the row that replaces oldRow, which may be nil.
+func (t *Table) checkChangedRow(ctx *expr.Context, oldRow, row []types.Datum) error {
+	for _, position := range t.arrayPositions {
+		if err := types.CheckStorableArray(row[position]); err != nil {
+			return err
+		}
+	}
 	for _, position := range t.notNullPositions {
 		if row[position].IsNull() {
 			name := t.Columns[position].Name
@@ -74,7 +82,7 @@ func (t *Table) CheckRow(ctx *expr.Context, row []types.Datum) error {
 		if err != nil {
 			return err
 		}
-		if !result.IsNull() && !result.Bool() {
+		if !result.IsNull() && !result.Bool() && !keepsAcceptedValues(t.Checks[i], condition, oldRow, row) {
 			name := t.Checks[i].Name
 			return &sqlerror.Error{
 				Code:    pgerrcode.CheckViolation,
@@ -84,6 +92,12 @@ func (t *Table) CheckRow(ctx *expr.Context, row []types.Datum) error {
 		}
 	}
 	return nil
+}
+
+// keepsAcceptedValues reports whether row fails check only for values that release 0.1 has accepted in oldRow.
+func keepsAcceptedValues(check catalog.Check, condition expr.Expr, oldRow, row []types.Datum) bool {
+	return oldRow != nil && check.MayRefuseStoredRows() && expr.IsImmutable(condition) &&
+		!slices.ContainsFunc(check.Expression.ListColumns(), func(position int) bool { return !oldRow[position].IsIdentical(row[position]) })
 }
 
 func (t *Table) describeFailingRow(row []types.Datum) string {
@@ -129,7 +143,7 @@ func DescribeKey(table *catalog.Table, index *catalog.Index, key, value []byte) 
 	description := "Key (" + strings.Join(names, ", ") + ")"
 	row := make([]types.Datum, slices.Max(positions)+1)
 	if decoder, err := encoding.NewDecoder(index.Layout, slots); err != nil || decoder.Decode(key, value, row, new([]byte)) != nil ||
-		slices.ContainsFunc(positions, func(position int) bool { return row[position].IsNull() }) {
+		len(value) == 0 && slices.ContainsFunc(index.Layout.KeyColumns, func(column encoding.KeyColumn) bool { return column.IsLossy() }) {
 		return description
 	}
 	return description + "=(" + FormatValues(table, positions, row) + ")"

@@ -9,6 +9,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/usage"
 )
 
 // The size limits of an index entry's key and value.
@@ -22,7 +23,8 @@ const (
 // Sink receives writes and copies their bytes. *kv.Transaction implements it.
 type Sink interface {
 	Put(key, value []byte)
-	PutNew(key, value []byte)
+	WriteUnlocked(kind storepb.WriteKind, key, value []byte)
+	WriteOldRow(key, value []byte)
 	Insert(key, value []byte)
 	Delete(key []byte)
 	Lock(key []byte, mode storepb.LockMode)
@@ -61,6 +63,7 @@ type Writer struct {
 	writtenBytes                 int
 	key, value, oldKey, oldValue []byte
 	computer, oldComputer        encoding.Computer
+	terms, oldTerms              encoding.TermList
 }
 
 // SetHost makes the expressions of indexes cancelable. An interrupted one may leave out a write without an error, so the
@@ -84,6 +87,7 @@ func (w *Writer) TakeWrittenBytes() (byteCount int) {
 
 // InsertRow writes the entries of a new row.
 func (w *Writer) InsertRow(table *catalog.Table, row []types.Datum) error {
+	usage.Add(table.GetPrimaryIndex().ID, usage.InsertedRows, 1)
 	w.observeRow(nil, row)
 	for _, index := range table.Indexes {
 		if err := w.InsertEntry(index, row); err != nil {
@@ -93,8 +97,11 @@ func (w *Writer) InsertRow(table *catalog.Table, row []types.Datum) error {
 	return nil
 }
 
-// InsertEntry writes the entry of row in one index, if it has one.
+// InsertEntry writes the entries of row in one index.
 func (w *Writer) InsertEntry(index *catalog.Index, row []types.Datum) error {
+	if index.IsInverted {
+		return w.replaceTerms(index, nil, row)
+	}
 	row, err := w.computer.Apply(index.Layout, row)
 	if row == nil {
 		return err
@@ -110,6 +117,7 @@ func (w *Writer) InsertEntry(index *catalog.Index, row []types.Datum) error {
 // UpdateRow replaces the entries that differ between oldRow and newRow. It always writes the primary
 // entry, so that two updates of a row conflict. A change of a key that a foreign key can reference also conflicts with KEY SHARE.
 func (w *Writer) UpdateRow(table *catalog.Table, oldRow, newRow []types.Datum) error {
+	usage.Add(table.GetPrimaryIndex().ID, usage.UpdatedRows, 1)
 	w.observeRow(oldRow, newRow)
 	changesKey := false
 	for i, index := range table.Indexes {
@@ -122,6 +130,7 @@ func (w *Writer) UpdateRow(table *catalog.Table, oldRow, newRow []types.Datum) e
 		}
 		changesKey = changesKey || index.Unique && index.IsPlain() && (changesUniqueKey || changesKeyRepresentation(index, oldRow, newRow))
 	}
+	w.recordOldRow(table, oldRow, newRow)
 	if changesKey {
 		w.lockTableRow(table, oldRow, storepb.LockMode_LOCK_MODE_UPDATE)
 	}
@@ -134,6 +143,9 @@ func changesKeyRepresentation(index *catalog.Index, oldRow, newRow []types.Datum
 }
 
 func (w *Writer) updateEntry(index *catalog.Index, isPrimary bool, oldRow, newRow []types.Datum) (changesUniqueKey bool, err error) {
+	if index.IsInverted {
+		return false, w.replaceTerms(index, oldRow, newRow)
+	}
 	oldRow = w.computeOldRow(index, oldRow)
 	if oldRow == nil {
 		return false, w.InsertEntry(index, newRow)
@@ -142,18 +154,21 @@ func (w *Writer) updateEntry(index *catalog.Index, isPrimary bool, oldRow, newRo
 	w.oldKey, wasUnique = index.Layout.AppendKey(w.oldKey[:0], oldRow)
 	newRow, err = w.computeNewRow(index, oldRow, newRow)
 	if newRow == nil {
-		w.Sink.Delete(w.oldKey)
+		w.deleteEntry(w.oldKey, wasUnique)
 		return false, err
 	}
 	isUnique, err := w.encodeEntry(index, newRow)
 	switch {
 	case err != nil:
 	case !bytes.Equal(w.oldKey, w.key):
-		w.Sink.Delete(w.oldKey)
+		w.deleteEntry(w.oldKey, wasUnique)
 		w.writeNewEntry(isUnique)
 		return wasUnique || isUnique, nil
-	case isPrimary || w.isValueChanged(index, oldRow):
+	case !isPrimary && !w.isValueChanged(index, oldRow):
+	case isUnique:
 		w.Sink.Put(w.key, w.value)
+	default:
+		w.Sink.WriteUnlocked(storepb.Put, w.key, w.value)
 	}
 	return false, err
 }
@@ -193,14 +208,19 @@ func (w *Writer) lockKey(mode storepb.LockMode, waits bool) {
 
 // DeleteRow deletes the entries of row.
 func (w *Writer) DeleteRow(table *catalog.Table, row []types.Datum) {
+	usage.Add(table.GetPrimaryIndex().ID, usage.DeletedRows, 1)
 	w.observeRow(row, nil)
 	for _, index := range table.Indexes {
-		if computed := w.computeOldRow(index, row); computed != nil {
-			w.key, _ = index.Layout.AppendKey(w.key[:0], computed)
+		if index.IsInverted {
+			_ = w.replaceTerms(index, row, nil)
+		} else if computed := w.computeOldRow(index, row); computed != nil {
+			var isUnique bool
+			w.key, isUnique = index.Layout.AppendKey(w.key[:0], computed)
 			w.writtenBytes += len(w.key)
-			w.Sink.Delete(w.key)
+			w.deleteEntry(w.key, isUnique)
 		}
 	}
+	w.recordOldRow(table, row, nil)
 }
 
 func (w *Writer) observeRow(oldRow, newRow []types.Datum) {
@@ -229,6 +249,15 @@ func (w *Writer) writeNewEntry(isUnique bool) {
 	if isUnique {
 		w.Sink.Insert(w.key, w.value)
 	} else {
-		w.Sink.PutNew(w.key, w.value)
+		w.Sink.WriteUnlocked(storepb.PutNew, w.key, w.value)
+	}
+}
+
+// deleteEntry locks only a unique key. Any other contains the primary key, so the lock of its row protects it.
+func (w *Writer) deleteEntry(key []byte, isUnique bool) {
+	if isUnique {
+		w.Sink.Delete(key)
+	} else {
+		w.Sink.WriteUnlocked(storepb.Delete, key, nil)
 	}
 }

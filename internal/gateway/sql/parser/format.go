@@ -2,6 +2,7 @@ package parser
 
 import (
 	"crypto/rand"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -56,6 +57,10 @@ type formatter struct {
 
 func (f *formatter) format(root *pg.Node) (string, error) {
 	f.isBare[root] = true
+	// Frameworks compare a default such as ('now'::text)::date with PostgreSQL's text.
+	if operand := root.GetTypeCast().GetArg(); operand.GetTypeCast().GetArg().GetAConst() != nil {
+		f.operations = append(f.operations, operand)
+	}
 	syntaxtree.WalkMessages(root, f.correctMessage)
 	for _, operation := range f.operations {
 		operation.Node = pg.MakeFuncCallNode([]*pg.Node{pg.MakeStrNode(f.wrapperName)}, []*pg.Node{{Node: operation.Node}}, 0).Node
@@ -119,10 +124,11 @@ func (f *formatter) correctMessage(message proto.Message) {
 	case *pg.TypeName:
 		for _, modifier := range message.Typmods {
 			f.isBare[modifier] = true
-			// Earlier releases bind only integers, so stored text has no other form. A tree that this changes is refused.
-			if value, err := ParseTypeModifier(modifier); err == nil {
-				modifier.Node = pg.MakeAConstIntNode(int64(value), -1).Node
-			}
+		}
+		// The deparser writes a space before this precision, and clients compare defaults with PostgreSQL's text.
+		if names := message.Names; len(names) == 2 && names[1].GetString_().GetSval() == "timestamptz" && len(message.Typmods) == 1 {
+			text := fmt.Sprintf("timestamp(%d) with time zone", message.Typmods[0].GetAConst().GetIval().GetIval())
+			message.Names, message.Typmods = []*pg.Node{pg.MakeStrNode(f.addPlaceholder(text))}, nil
 		}
 		// pg_catalog.bpchar would become char, which is char(1).
 		if names := message.Names; len(names) == 2 && names[1].GetString_().GetSval() == "bpchar" && len(message.Typmods) == 0 {

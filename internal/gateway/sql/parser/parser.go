@@ -8,6 +8,7 @@ package parser
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -87,6 +88,24 @@ func ParseExpression(text string) (*pg.Node, error) {
 		return nil, sqlerror.Newf(pgerrcode.SyntaxError, "%q is not a single expression", text)
 	}
 	return statements[0].Node.GetSelectStmt().TargetList[0].GetResTarget().Val, nil
+}
+
+// ListTokens returns the tokens of text, without comments. reserve first pays for them.
+func ListTokens(text string, reserve func(tokenCount int) error) ([]*pg.ScanToken, error) {
+	var scanner Scanner
+	if err := scanner.Scan(text); err != nil {
+		return nil, err
+	}
+	if err := reserve(scanner.TokenCount); err != nil {
+		return nil, err
+	}
+	scanned, err := pg.Scan(text)
+	if err != nil {
+		return nil, convertError(text, err)
+	}
+	return slices.DeleteFunc(scanned.Tokens, func(token *pg.ScanToken) bool {
+		return token.Token == pg.Token_SQL_COMMENT || token.Token == pg.Token_C_COMMENT
+	}), nil
 }
 
 // FindPreparedQuery returns the offset of the query in the text of a PREPARE statement.

@@ -15,8 +15,9 @@ import (
 // attribute is a column of a table or an index.
 type attribute struct {
 	object
-	number int
-	column *catalog.Column
+	// position is that of the column in its table.
+	number, position int
+	column           *catalog.Column
 }
 
 func listAttributes(objects []object) (attributes []attribute) {
@@ -28,7 +29,7 @@ func listAttributes(objects []object) (attributes []attribute) {
 			if number++; o.index == nil && (i == 0 || position != positions[i-1]+1) {
 				number = o.table.GetColumnNumber(position)
 			}
-			attributes = append(attributes, attribute{o, number, o.table.GetIndexedColumn(position)})
+			attributes = append(attributes, attribute{o, number, position, o.table.GetIndexedColumn(position)})
 		}
 	}
 	return attributes
@@ -41,7 +42,7 @@ func listAllAttributes(table *numberedTable) []attribute {
 func listColumns(table *numberedTable) []attribute { return listAttributes(listTable(table)) }
 
 func listDefaults(table *numberedTable) []attribute {
-	return slices.DeleteFunc(listColumns(table), func(a attribute) bool { return a.column.Default == "" && !a.column.SequenceObject.IsSerial })
+	return slices.DeleteFunc(listColumns(table), func(a attribute) bool { return a.column.Default.IsZero() && !a.column.SequenceObject.IsSerial })
 }
 
 // formatDefault writes an interval constant in the session's IntervalStyle, in which clients parse it.
@@ -59,7 +60,7 @@ func (o *Objects) formatDefault(column *catalog.Column) string {
 // collationOIDs has PostgreSQL's OIDs. The default collation has none here, as in pg_type.
 var collationOIDs = map[string]int{"C": 950, "POSIX": 951}
 
-var relationKinds = map[catalog.Kind]string{catalog.KindTable: "r", catalog.KindView: "v", catalog.KindSequence: "S"}
+var relationKinds = map[catalog.Kind]string{catalog.KindTable: "r", catalog.KindView: "v", catalog.KindMaterializedView: "m", catalog.KindSequence: "S"}
 
 func describeClass(o object) row {
 	result := row{"oid": newInt(o.getOID()), "relname": types.NewText(o.getName()), "relnatts": newInt(len(o.listPositions()))}
@@ -67,12 +68,16 @@ func describeClass(o object) row {
 		result["reltuples"] = types.NewFloat(float64(float32(o.table.Statistics.RowCount)))
 	}
 	if o.index != nil {
-		result["relkind"], result["relam"] = types.NewText("i"), newInt(btreeOID)
+		result["relkind"], result["relam"] = types.NewText("i"), newInt(methodOIDs[o.index.GetMethod()])
 		result["relacl"] = types.Null
 		return result
 	}
 	result["relkind"], result["relchecks"] = types.NewText(relationKinds[o.table.entry.GetKind()]), newInt(len(o.table.Checks))
+	result["relispopulated"] = types.NewBool(o.table.CheckPopulated() == nil)
 	result["relhasindex"] = types.NewBool(len(o.table.ListVisibleIndexes()) > 0)
+	if _, hasRows := o.table.entry.(*catalog.Table); hasRows {
+		result["relreplident"] = types.NewText(o.table.ReplicaIdentity.GetCode())
+	}
 	return result
 }
 
@@ -83,8 +88,15 @@ func describeAttribute(a attribute) row {
 		"atttypid": newInt(column.Type.OID()), "attlen": newInt(column.Type.Size()), "atttypmod": newInt(column.Type.Modifier()),
 		"attcollation": newInt(collationOIDs[column.Collation]),
 	}
+	// As in PostgreSQL, only a declared type has dimensions, and that of a view's column or an expression has none.
+	if column.Type.IsArray && a.table.entry.GetKind() == catalog.KindTable && a.position < len(a.table.Columns) {
+		result["attndims"] = newInt(1)
+	}
 	if a.index == nil {
-		result["attnotnull"], result["atthasdef"] = types.NewBool(column.NotNull), types.NewBool(column.Default != "" || column.SequenceObject.IsSerial)
+		result["attnotnull"], result["atthasdef"] = types.NewBool(column.NotNull), types.NewBool(!column.Default.IsZero() || column.SequenceObject.IsSerial)
+	}
+	if a.index == nil && column.IsEscrow {
+		result["attoptions"] = newTextArray([]string{"escrow=true"})
 	}
 	if a.index == nil && !column.SequenceObject.IsSerial {
 		result["attidentity"] = types.NewText([...]string{catalog.IdentityByDefault: "d", catalog.IdentityAlways: "a"}[column.Identity])
@@ -95,7 +107,7 @@ func describeAttribute(a attribute) row {
 func describeIndex(o object) row {
 	const descendingOption, nullsFirstOption = 1, 2
 	options := make([]int, len(o.index.KeyColumns))
-	zeros := newIntArray(options)
+	zeros := newVector(options)
 	var expressions []string
 	for i, key := range o.index.KeyColumns {
 		if key.Expression != nil {
@@ -112,9 +124,10 @@ func describeIndex(o object) row {
 		"indexrelid": newInt(o.getOID()), "indrelid": newInt(o.getTableOID()),
 		"indnatts": newInt(len(o.listPositions())), "indnkeyatts": newInt(len(o.index.KeyColumns)),
 		"indisunique": types.NewBool(o.index.Unique), "indisprimary": types.NewBool(o.index == o.table.GetPrimaryIndex()),
-		"indkey": newIntArray(o.listColumnNumbers(o.listPositions())), "indoption": newIntArray(options),
-		"indclass": newIntArray(o.listOperatorClassOIDs()), "indcollation": zeros,
-		"indexprs": newOptionalText(strings.Join(expressions, ", ")), "indpred": newOptionalText(o.index.FormatPredicate()),
+		"indnullsnotdistinct": types.NewBool(o.index.HasEqualNulls),
+		"indkey":              newVector(o.listColumnNumbers(o.listPositions())), "indoption": newVector(options),
+		"indclass": newVector(o.listOperatorClassOIDs()), "indcollation": zeros, "indisreplident": types.NewBool(o.index.IsReplicaIdentity),
+		"indexprs": newOptionalText(strings.Join(expressions, ", ")), "indpred": newOptionalText(o.table.FormatPredicate(o.index)),
 	}
 }
 
@@ -125,7 +138,7 @@ func describeConstraint(c constraint) row {
 	}
 	if c.kind == "c" {
 		check := c.table.FindCheck(c.name)
-		result["convalidated"], result["conkey"] = types.NewBool(!check.IsNotValid), newIntArray(c.listColumnNumbers(c.table.ListCheckColumns(*check)))
+		result["convalidated"], result["conkey"] = types.NewBool(!check.IsNotValid), newIntArray(c.listColumnNumbers(check.Expression.ListColumns()))
 	}
 	for _, key := range c.table.references {
 		if c.kind == "f" && key.Name == c.name {

@@ -5,6 +5,5 @@
 // a table or an index restricts the scan to that table (RestrictScans), so a query about one table costs
 // the same however many there are. Relations of objects that Ordex lacks have their columns and no rows.
 //
-// Ordex has no types regclass, regtype and regnamespace. A cast to one gives an OID or a name, and each
-// is converted to the other where its use calls for that (casts.go).
+// A value of a type such as regclass is an OID. casts.go converts it from and to a name.
 package pgcatalog

@@ -24,14 +24,16 @@ func newConstantFunction(result types.Type, value types.Datum, parameters ...typ
 }
 
 var functions = map[string]function{
-	"pg_table_is_visible":        {types.Bool, []types.Type{types.OID}, isVisible},
-	"pg_type_is_visible":         {types.Bool, []types.Type{types.OID}, isVisible},
-	"pg_collation_is_visible":    newConstantFunction(types.Bool, types.NewBool(true), types.OID),
-	"pg_relation_is_publishable": newConstantFunction(types.Bool, types.NewBool(false), types.OID),
-	"pg_tablespace_location":     newConstantFunction(types.Text, types.NewText(""), types.OID),
-	"pg_encoding_to_char":        newConstantFunction(types.Text, types.NewText("UTF8"), types.Int4),
-	"getdatabaseencoding":        newConstantFunction(types.Text, types.NewText("UTF8")),
-	"pg_char_to_encoding":        {types.Int4, []types.Type{types.Text}, findEncodingID},
+	"pg_table_is_visible":           {types.Bool, []types.Type{types.OID}, isVisible},
+	"pg_type_is_visible":            {types.Bool, []types.Type{types.OID}, isVisible},
+	"pg_collation_is_visible":       newConstantFunction(types.Bool, types.NewBool(true), types.OID),
+	"pg_relation_is_publishable":    {types.Bool, []types.Type{types.OID}, isPublishable},
+	"pg_get_replica_identity_index": {types.RegClass.GetType(), []types.Type{types.OID}, findReplicaIdentityIndex},
+	"pg_tablespace_location":        newConstantFunction(types.Text, types.NewText(""), types.OID),
+	"pg_encoding_to_char":           newConstantFunction(types.Text, types.NewText("UTF8"), types.Int4),
+	"pg_last_wal_receive_lsn":       newConstantFunction(types.LSN, types.Null),
+	"getdatabaseencoding":           newConstantFunction(types.Text, types.NewText("UTF8")),
+	"pg_char_to_encoding":           {types.Int4, []types.Type{types.Text}, findEncodingID},
 	"pg_get_userbyid": {types.Text, []types.Type{types.OID}, func(objects *Objects, values []types.Datum) types.Datum {
 		return types.NewText(cmp.Or(getRoleName(objects.catalog, ConvertOIDToID(values[0].Int())), fmt.Sprintf("unknown (OID=%d)", values[0].Int())))
 	}},
@@ -59,48 +61,50 @@ var callBuilders = map[string]func(objects *Objects, name string, arguments []ex
 	"pg_table_size": (*Objects).newSizeCall, "pg_relation_size": (*Objects).newSizeCall,
 	"pg_indexes_size": (*Objects).newSizeCall, "pg_total_relation_size": (*Objects).newSizeCall,
 	"pg_stat_statements_reset": newResetCall,
+	"pg_stat_reset":            newUsageResetCall,
+	"ordex_contention_reset":   newContentionResetCall,
+	"pg_has_role":              (*Objects).newMembershipCall,
+	"pg_current_xact_id":       newTransactionNumberCall, "txid_current": newTransactionNumberCall,
+	"pg_export_snapshot":       newExportSnapshotCall,
+	"pg_drop_replication_slot": newDropSlotCall,
+	"pg_current_wal_lsn":       newCurrentLSNCall, "pg_current_wal_flush_lsn": newCurrentLSNCall, "pg_current_wal_insert_lsn": newCurrentLSNCall,
+	"format": newFormatCall,
+}
+
+func newFormatCall(_ *Objects, _ string, arguments []expr.Expr) (expr.Expr, error) {
+	return expr.NewFormatCall(arguments, catalog.QuoteName)
 }
 
 // IsFunction reports whether NewCall knows name.
 func IsFunction(name string) bool {
-	return functions[name].evaluate != nil || callBuilders[name] != nil || getLookupType(name) != ""
+	return functions[name].evaluate != nil || callBuilders[name] != nil || getLookupType(name) != types.NoIdentifier
 }
 
-// getLookupType returns the identifier type of a function such as to_regclass, or "".
-func getLookupType(functionName string) string {
-	if typeName, isLookup := strings.CutPrefix(functionName, "to_"); isLookup && IsIdentifierType(typeName) {
-		return typeName
+// getLookupType returns the result type of a function such as to_regclass.
+func getLookupType(functionName string) types.Identifier {
+	if typeName, isLookup := strings.CutPrefix(functionName, "to_"); isLookup {
+		return types.LookupIdentifier(typeName)
 	}
-	return ""
+	return types.NoIdentifier
 }
 
 // NewCall returns a call of a catalog function.
 func (o *Objects) NewCall(name string, arguments []expr.Expr) (expr.Expr, error) {
-	if typeName := getLookupType(name); typeName != "" && len(arguments) == 1 {
-		oid, err := o.newOIDLookup(typeName, arguments[0], true)
-		return ConvertToName(oid), err
+	if kind := getLookupType(name); kind != types.NoIdentifier {
+		return expr.NewSessionCall(name, kind.GetType(), []types.Type{types.Text}, arguments, func(ctx *expr.Context, values []types.Datum) (types.Datum, error) {
+			return findOptionalOID(ctx, kind, values[0])
+		})
 	}
 	if build := callBuilders[name]; build != nil {
 		return build(o, name, arguments)
 	}
 	f := functions[name]
-	if getLookupType(name) != "" {
-		// The call has another number of arguments, and so does not resolve.
-		f.parameters = []types.Type{types.Text}
-	}
-	if name == "pg_get_viewdef" && len(arguments) > 0 {
-		oid, err := o.NewOIDCast("regclass", arguments[0])
+	if (name == "pg_get_viewdef" || name == "pg_get_replica_identity_index" || name == "pg_relation_is_publishable") && len(arguments) > 0 {
+		oid, err := NewOIDCast(types.RegClass, arguments[0])
 		if err != nil {
 			return nil, err
 		}
 		arguments[0] = oid
-	}
-	for i, argument := range arguments {
-		if i < len(f.parameters) && f.parameters[i] == types.Text {
-			arguments[i] = ConvertToName(argument)
-		} else {
-			arguments[i] = ConvertToOID(argument)
-		}
 	}
 	parameters := f.parameters[:min(max(len(arguments), 1), len(f.parameters))]
 	evaluate := func(values []types.Datum) (types.Datum, error) {
@@ -112,10 +116,9 @@ func (o *Objects) NewCall(name string, arguments []expr.Expr) (expr.Expr, error)
 	if name != "pg_get_serial_sequence" {
 		return expr.NewStableCall(name, f.result, parameters, arguments, evaluate)
 	}
-	checkUsage := o.newUsageCheck("regclass")
 	return expr.NewSessionCall(name, f.result, parameters, arguments, func(ctx *expr.Context, values []types.Datum) (types.Datum, error) {
-		oid, err := o.lookUpOID("regclass", values[0], true)
-		if err := cmp.Or(err, checkUsage(ctx, values[0], oid)); err != nil {
+		// The lookup checks the privilege on the schema.
+		if _, err := findOptionalOID(ctx, types.RegClass, values[0]); err != nil {
 			return types.Null, err
 		}
 		return evaluate(values)
@@ -140,15 +143,11 @@ func formatSize(_ *Objects, values []types.Datum) types.Datum {
 }
 
 func formatView(objects *Objects, values []types.Datum) types.Datum {
-	view := objects.catalog.GetObject(ConvertOIDToID(values[0].Int()))
-	if view == nil || view.View == nil {
+	view := catalog.GetView(objects.catalog.GetEntry(ConvertOIDToID(values[0].Int())))
+	if view == nil {
 		return types.Null
 	}
-	query, _ := objects.catalog.FormatViewQuery(view) // A reader is better served by the closest text than by none.
-	if query == "" {
-		return types.Null
-	}
-	return types.NewText(" " + query + ";")
+	return types.NewText(" " + objects.catalog.FormatViewQuery(view) + ";")
 }
 
 // isVisible reports whether the search path finds the relation or type with the OID.
@@ -180,11 +179,12 @@ func formatConstraint(objects *Objects, values []types.Datum) types.Datum {
 	case "":
 		return types.Null
 	case "c":
-		check := found.table.PrepareCheck(found.name)
+		check := *found.table.FindCheck(found.name)
 		if isPretty := values[1].Bool(); !isPretty {
-			check.Expression = "(" + check.Expression + ")" // Frameworks match the two parentheses.
+			// Frameworks match the two parentheses.
+			check.Expression = catalog.NewPlainDefinition("(" + found.table.FormatExpression(check.Expression) + ")")
 		}
-		return types.NewText(check.FormatConstraint())
+		return types.NewText(found.table.FormatCheck(check))
 	case "f":
 		key := found.table.references[int(found.oid-found.table.firstCheckOID)-len(found.table.Checks)]
 		return types.NewText(key.FormatConstraint(objects.catalog))

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
@@ -30,42 +29,47 @@ var standardRelations = map[string]*Relation{
 	}),
 	"views": newDependentTableRelation(standardTableColumns+"view_definition text, check_option text NONE, is_updatable text NO",
 		selectKinds(catalog.KindView), func(o *Objects, view object) row {
+			if !isOwner(o.principal, view.table.entry) {
+				return row{}
+			}
 			return row{"view_definition": formatView(o, []types.Datum{newInt(view.getOID())})}
 		}),
 	"sequences":         standardSequencesRelation,
-	"table_privileges":  tablePrivilegesRelation,
-	"role_table_grants": tablePrivilegesRelation,
+	"table_privileges":  newTablePrivilegesRelation(true),
+	"role_table_grants": newTablePrivilegesRelation(false),
 	"columns": newDependentTableRelation(standardTableColumns+`column_name text, ordinal_position int4, column_default text, is_nullable text, data_type text,
 		character_maximum_length int4, numeric_precision int4, numeric_precision_radix int4, numeric_scale int4, datetime_precision int4,
 		collation_name text, domain_name text, udt_catalog text ordex, udt_schema text pg_catalog, udt_name text, is_identity text NO,
 		identity_generation text, identity_start text, identity_increment text, identity_minimum text, identity_maximum text, identity_cycle text NO,
 		is_generated text NEVER, generation_expression text,
-		is_updatable text YES`, listColumns, describeStandardColumn),
+		is_updatable text YES`, listStandardColumns, describeStandardColumn),
 	"table_constraints": newTableRelation(standardConstraintColumns+standardTableColumns+
-		"constraint_type text, is_deferrable text NO, initially_deferred text NO, enforced text YES", listConstraints, describeStandardConstraint),
+		"constraint_type text, is_deferrable text NO, initially_deferred text NO, enforced text YES, nulls_distinct text", listConstraints, describeStandardConstraint),
 	"referential_constraints": newTableRelation(standardConstraintColumns+`unique_constraint_catalog text ordex, unique_constraint_schema text $schema,
 		unique_constraint_name text, match_option text NONE, update_rule text, delete_rule text`,
 		func(table *numberedTable) []*catalog.Reference { return table.references }, describeStandardReference),
 	"key_column_usage": newTableRelation(standardConstraintColumns+standardTableColumns+
 		"column_name text, ordinal_position int4, position_in_unique_constraint int4", listKeyColumns, keepRow),
 	// The table of a foreign key is the referenced one here, so its name is no key.
-	"constraint_column_usage": newTableRelation(strings.Replace(standardTableColumns, "*", "", 1)+standardConstraintColumns+"column_name text",
-		listConstraintColumns, keepRow),
+	"constraint_column_usage": newFilteredTableRelation(strings.Replace(standardTableColumns, "*", "", 1)+standardConstraintColumns+"column_name text",
+		listConstraintColumns),
 }
 
 var constraintTypes = map[string]string{"p": "PRIMARY KEY", "u": "UNIQUE", "c": "CHECK", "f": "FOREIGN KEY"}
-
-// isUsable reports whether the session's role can name entry, or has a privilege on it. Clients pass the names that they list on to lookups.
-func (o *Objects) isUsable(ctx *expr.Context, entry catalog.Entry) bool {
-	principal := ctx.Session.(Source).GetPrincipal()
-	return principal.HasAny(entry, entry.GetKind().GetAllPrivileges()) || o.catalog.CheckSchemaUsage(principal, entry) == nil
-}
 
 func newYesOrNo(isYes bool) types.Datum {
 	if isYes {
 		return types.NewText("YES")
 	}
 	return types.NewText("NO")
+}
+
+// listStandardColumns omits materialized views, which the SQL standard lacks.
+func listStandardColumns(table *numberedTable) []attribute {
+	if table.Materialized != nil {
+		return nil
+	}
+	return listColumns(table)
 }
 
 func describeStandardColumn(objects *Objects, a attribute) row {
@@ -106,9 +110,9 @@ func describePrecision(t types.Type) row {
 		return row{"character_maximum_length": newInt(t.GetMaxLength())}
 	case t == types.Date:
 		return row{"datetime_precision": newInt(0)}
-	case t.IsDateTime() && hasModifier:
+	case (t.IsDateTime() || t.Kind == types.KindTime) && hasModifier:
 		return row{"datetime_precision": newInt(t.Modifier())}
-	case t.IsDateTime() || t == types.Interval:
+	case t.IsDateTime() || t == types.Time || t == types.Interval:
 		return row{"datetime_precision": newInt(secondsDigitCount)}
 	}
 	return nil
@@ -116,6 +120,9 @@ func describePrecision(t types.Type) row {
 
 func describeStandardConstraint(c constraint) row {
 	result := row{"constraint_name": types.NewText(c.name), "table_name": types.NewText(c.table.Name), "constraint_type": types.NewText(constraintTypes[c.kind])}
+	if c.kind == "u" {
+		result["nulls_distinct"] = newYesOrNo(!c.index.HasEqualNulls)
+	}
 	if c.kind == "f" {
 		key := c.table.FindForeignKey(c.name)
 		result["is_deferrable"], result["initially_deferred"] = newYesOrNo(key.IsDeferrable), newYesOrNo(key.IsInitiallyDeferred)
@@ -168,14 +175,20 @@ func listKeyColumns(table *numberedTable) []row {
 	return rows
 }
 
-func listConstraintColumns(table *numberedTable) []row {
-	rows := listUniqueKeyColumns(table)
+// listConstraintColumns returns only the columns of tables that the role owns.
+func listConstraintColumns(objects *Objects, table *numberedTable) (rows []row) {
 	for _, key := range table.references {
-		rows = append(rows, describeColumnUsage(key.Name, key.Parent, key.ParentColumns)...)
+		if isOwner(objects.principal, key.Parent) {
+			rows = append(rows, describeColumnUsage(key.Name, key.Parent, key.ParentColumns)...)
+		}
 	}
+	if !isOwner(objects.principal, table.entry) {
+		return rows
+	}
+	rows = append(listUniqueKeyColumns(table), rows...)
 	for _, check := range table.Checks {
 		if !check.IsPending() {
-			rows = append(rows, describeColumnUsage(check.Name, table.Table, table.ListCheckColumns(check))...)
+			rows = append(rows, describeColumnUsage(check.Name, table.Table, check.Expression.ListColumns())...)
 		}
 	}
 	return rows

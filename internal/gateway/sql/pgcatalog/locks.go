@@ -6,22 +6,39 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 )
 
-func listLocks(ctx *expr.Context) ([]*metapb.LockStatus, error) {
+// listedLock has the relation and the key of a wait for a row.
+type listedLock struct {
+	*metapb.LockStatus
+	relation, key types.Datum
+}
+
+func listLocks(objects *Objects, ctx *expr.Context) ([]listedLock, error) {
 	const lockBytes = 256
 	locks, err := ctx.Session.(Source).ListLocks()
 	if err != nil {
 		return nil, err
 	}
-	return locks, ctx.Retain(lockBytes * len(locks))
+	listed, sizeBytes := make([]listedLock, len(locks)), lockBytes*len(locks)
+	for index, lock := range locks {
+		listed[index].LockStatus = lock
+		if table, _, key := objects.describeKey(ctx, lock.Key); table != nil {
+			listed[index].relation, listed[index].key = newOID(table.ID), key
+			sizeBytes += len(lock.Key) + len(key.Bytes())
+		}
+	}
+	return listed, ctx.Retain(sizeBytes)
 }
 
 // describeLock shows a wait for a row as one for the transaction that holds it, as PostgreSQL does.
-func describeLock(lock *metapb.LockStatus) row {
+func describeLock(_ *Objects, lock listedLock) row {
 	result := row{
 		"locktype": types.NewText(lock.GetTypeName()), "pid": newInt(lock.Owner.ProcessId),
-		"granted": types.NewBool(lock.WaitTime == 0), "waitstart": newTime(lock.WaitTime),
+		"granted": types.NewBool(lock.WaitTime == 0), "waitstart": newTime(lock.WaitTime), "relation": lock.relation, "key": lock.key,
 	}
 	switch key := lock.AdvisoryLock.Decode(); {
+	case lock.ObjectId != 0:
+		result["database"], result["mode"] = newInt(1), types.NewText(lock.ObjectMode.GetName())
+		result["relation"] = newOID(lock.ObjectId)
 	case key.PartCount == metapb.TableLockPartCount:
 		result["database"], result["mode"] = newInt(1), types.NewText(key.GetModeName())
 		result["relation"] = newOID(uint32(key.Value))

@@ -13,7 +13,6 @@ import (
 const (
 	administratorOID = 10
 	systemSchemaOID  = 11
-	btreeOID         = 403
 	publicSchemaOID  = 2200
 	firstUserOID     = catalog.FirstUserOID
 	firstKeyOID      = 1 << 29
@@ -101,12 +100,10 @@ func (o object) listColumnNumbers(positions []int) []int {
 type Objects struct {
 	catalog *catalog.Catalog
 	*relationIndex
-	// IsInStoredText spares the reader of a view the privileges that its names need.
-	IsInStoredText bool
-	// LiteralCatalog, if set, has the search path for the literals that a view casts to an identifier type.
-	LiteralCatalog *catalog.Catalog
 	// hasISOIntervals is the IntervalStyle of the session that scans a relation.
 	hasISOIntervals bool
+	// principal is the role of that session.
+	principal *catalog.Principal
 	// columnNumber, unless it is 0, is that of the only attribute that the scan needs.
 	columnNumber int64
 }

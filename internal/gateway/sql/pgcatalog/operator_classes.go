@@ -8,29 +8,47 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
-// operatorClassNames has the name of each class at its OID minus 1.
-var operatorClassNames = listOperatorClassNames()
+var methodOIDs = map[string]int{catalog.OrderedMethod: 403, catalog.InvertedMethod: 2742}
 
-var operatorClassesRelation = newSessionRelation("oid oid, opcmethod oid 403, opcname text, opcnamespace oid 11, opcdefault bool t",
-	func(*expr.Context) ([]string, error) { return operatorClassNames, nil },
-	func(name string) row {
-		return row{"oid": newInt(getOperatorClassOID(name)), "opcname": types.NewText(name)}
+func describeMethod(name string) row {
+	return row{"oid": newInt(methodOIDs[name]), "amname": types.NewText(name)}
+}
+
+type operatorClass struct{ method, name string }
+
+// operatorClasses has each class at its OID minus 1.
+var operatorClasses = listOperatorClasses()
+
+var operatorClassesRelation = newSessionRelation("oid oid, opcmethod oid, opcname text, opcnamespace oid 11, opcdefault bool",
+	func(*expr.Context) ([]operatorClass, error) { return operatorClasses, nil },
+	func(class operatorClass) row {
+		return row{
+			"oid": newInt(class.getOID()), "opcmethod": newInt(methodOIDs[class.method]), "opcname": types.NewText(class.name),
+			"opcdefault": types.NewBool(class.name != catalog.PathOperatorClass),
+		}
 	})
 
-func listOperatorClassNames() (names []string) {
+func listOperatorClasses() (classes []operatorClass) {
 	builtInTypes, _ := listTypes(&Objects{catalog: catalog.New(0, nil)}, nil)
+	var names []string
 	for _, keyType := range append(builtInTypes, types.Type{Kind: types.KindEnum}) {
 		names = append(names, catalog.GetOperatorClassName(keyType))
 	}
 	slices.Sort(names)
-	return slices.Compact(names)
+	for _, name := range slices.Compact(names) {
+		classes = append(classes, operatorClass{catalog.OrderedMethod, name})
+	}
+	for _, name := range catalog.InvertedOperatorClasses {
+		classes = append(classes, operatorClass{catalog.InvertedMethod, name})
+	}
+	return classes
 }
 
-func getOperatorClassOID(name string) int { return slices.Index(operatorClassNames, name) + 1 }
+func (c operatorClass) getOID() int { return slices.Index(operatorClasses, c) + 1 }
 
 func (o object) listOperatorClassOIDs() (oids []int) {
-	for _, position := range o.index.ListKeyPositions() {
-		oids = append(oids, getOperatorClassOID(catalog.GetOperatorClassName(o.table.GetIndexedColumn(position).Type)))
+	for _, key := range o.index.KeyColumns {
+		oids = append(oids, operatorClass{o.index.GetMethod(), key.GetOperatorClassName(o.table.GetIndexedColumn(key.Position).Type)}.getOID())
 	}
 	return oids
 }

@@ -14,12 +14,19 @@ import (
 
 // Source supplies the state that is not in the catalog. The Session of the expr.Context implements it.
 type Source interface {
+	SlotSource
 	ListSessions() ([]*metapb.Session, error)
 	ListLocks() ([]*metapb.LockStatus, error)
 	ListSettings() [][2]string
 	ListCursors() []Cursor
 	// ListStatements first discards the statistics if isReset is set.
 	ListStatements(isReset bool) ([]*metapb.StatementStatistics, error)
+	// ListContention first discards the statistics if isReset is set.
+	ListContention(isReset bool) ([]*metapb.KeyContention, error)
+	// ListUsage returns counts by index ID. It first discards them if isReset is set.
+	ListUsage(isReset bool) (map[uint32]*metapb.IndexUsage, error)
+	// FormatKey returns "(columns)=(values)".
+	FormatKey(table *catalog.Table, index *catalog.Index, key []byte) string
 	// GetIndexSizes returns bytes by index ID.
 	GetIndexSizes() (map[uint32]uint64, error)
 	// GetLastValue returns the columns last_value and is_called of a sequence.
@@ -45,8 +52,8 @@ type Relation struct {
 	// listTableRows returns the rows about one table. If it is nil, startScan gives all rows.
 	listTableRows func(*Objects, *numberedTable) []row
 	startScan     func(*Objects, *expr.Context) (rowIterator, error)
-	// hidesUnusable omits the tables for which isUsable is false.
-	hidesUnusable bool
+	// listingPrivileges, unless it is 0, hides the entries on which the role has none of them.
+	listingPrivileges catalog.Privileges
 }
 
 // row maps column names to values.
@@ -59,8 +66,8 @@ func init() {
 	for name := range relations {
 		catalog.RegisterSystemRelation(name)
 	}
-	for _, relation := range standardRelations {
-		relation.hidesUnusable = true
+	for name, privileges := range listingPrivileges {
+		standardRelations[name].listingPrivileges = privileges
 	}
 }
 
@@ -159,8 +166,11 @@ func newCatalogRelation[T any](columns string, list func(*Objects, *expr.Context
 // newObjectRelation returns a relation with builtInRows, and a row for each object of kind.
 func newObjectRelation(columns string, kind catalog.Kind, describe func(*catalog.Object) row, builtInRows ...row) *Relation {
 	relation := &Relation{Columns: parseColumns(columns)}
-	relation.startScan = func(objects *Objects, _ *expr.Context) (rowIterator, error) {
-		rows, entries := builtInRows, objects.catalog.ListObjects(kind)
+	relation.startScan = func(objects *Objects, ctx *expr.Context) (rowIterator, error) {
+		isHidden := func(entry *catalog.Object) bool {
+			return !relation.isListed(ctx.Session.(Source).GetPrincipal(), entry)
+		}
+		rows, entries := builtInRows, slices.DeleteFunc(objects.catalog.ListObjects(kind), isHidden)
 		return func() (next row) {
 			if len(rows) > 0 {
 				next, rows = rows[0], rows[1:]
@@ -183,14 +193,25 @@ func newTableRelation[T any](columns string, list func(*numberedTable) []T, desc
 
 // newDependentTableRelation is newTableRelation for rows that depend on other entries or the search path.
 func newDependentTableRelation[T any](columns string, list func(*numberedTable) []T, describe func(*Objects, T) row) *Relation {
-	relation := &Relation{Columns: parseColumns(columns)}
-	relation.listTableRows = func(objects *Objects, table *numberedTable) (rows []row) {
+	return newFilteredTableRelation(columns, func(objects *Objects, table *numberedTable) (rows []row) {
 		elements := list(table)
 		if attributes, isAttributeList := any(&elements).(*[]attribute); isAttributeList && objects.columnNumber != 0 {
 			*attributes = slices.DeleteFunc(*attributes, func(a attribute) bool { return int64(a.number) != objects.columnNumber })
 		}
 		for _, element := range elements {
-			rows = append(rows, relation.setProperties(describe(objects, element), objects.catalog, table.entry))
+			rows = append(rows, describe(objects, element))
+		}
+		return rows
+	})
+}
+
+// newFilteredTableRelation returns a relation with the rows that listRows selects for each table, view and sequence.
+func newFilteredTableRelation(columns string, listRows func(*Objects, *numberedTable) []row) *Relation {
+	relation := &Relation{Columns: parseColumns(columns)}
+	relation.listTableRows = func(objects *Objects, table *numberedTable) []row {
+		rows := listRows(objects, table)
+		for _, values := range rows {
+			relation.setProperties(values, objects.catalog, table.entry)
 		}
 		return rows
 	}
@@ -216,6 +237,8 @@ func newIntArray(numbers []int) types.Datum {
 	}
 	return types.NewArray(elements)
 }
+
+func newVector(numbers []int) types.Datum { return newIntArray(numbers).WithLowerBound(0) }
 
 // newOptionalText returns NULL for an empty text.
 func newOptionalText(text string) types.Datum {

@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"maps"
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/data/expr"
@@ -18,7 +19,7 @@ var relations = map[string]*Relation{
 	"pg_user":         usersRelation,
 	"pg_auth_members": membersRelation,
 	"pg_tablespace":   newConstantRelation("oid oid 1663, spcname text pg_default, spcowner oid 10", row{}),
-	"pg_am":           newConstantRelation("oid oid, amname text btree", row{"oid": newInt(btreeOID)}),
+	"pg_am":           newConstantRelation("oid oid, amname text", describeMethod(catalog.OrderedMethod), describeMethod(catalog.InvertedMethod)),
 	"pg_collation": newConstantRelation(`oid oid, collname text, collnamespace oid 11, collprovider text c, collisdeterministic bool t, collencoding int4 -1,
 		collcollate text, collctype text, colllocale text, collicurules text`, describeCollation("C"), describeCollation("POSIX")),
 	"pg_opclass": operatorClassesRelation,
@@ -29,27 +30,33 @@ var relations = map[string]*Relation{
 		func(setting [2]string) row {
 			return row{"name": types.NewText(setting[0]), "setting": types.NewText(setting[1])}
 		}),
-	"pg_cursors":         cursorsRelation,
-	"pg_stat_statements": statementsRelation,
+	"pg_publication":           publicationRelation,
+	"pg_publication_namespace": publishedSchemasRelation,
+	"pg_publication_rel":       publicationMembersRelation,
+	"pg_publication_tables":    publishedTablesRelation,
+	"pg_replication_slots":     slotsRelation,
+	"pg_cursors":               cursorsRelation,
+	"pg_stat_statements":       statementsRelation,
+	"ordex_contention":         contentionRelation,
 	"pg_stat_activity": newSessionRelation(`pid int4, datname text ordex, usesysid oid, usename text, application_name text, client_addr text,
 		client_port int4, backend_start timestamptz, query_start timestamptz, wait_event_type text, wait_event text, state text, query text`,
 		listSessions, describeSession),
-	"pg_locks": newSessionRelation(`locktype text, database oid, relation oid, page int4, tuple int2, virtualxid text, transactionid int8, classid oid,
-		objid oid, objsubid int2, virtualtransaction text, pid int4, mode text ExclusiveLock, granted bool, fastpath bool f, waitstart timestamptz`,
+	"pg_locks": newCatalogRelation(`locktype text, database oid, relation oid, page int4, tuple int2, virtualxid text, transactionid int8, classid oid,
+		objid oid, objsubid int2, virtualtransaction text, pid int4, mode text ExclusiveLock, granted bool, fastpath bool f, waitstart timestamptz, key text`,
 		listLocks, describeLock),
 
 	"pg_class": newTableRelation(`*oid oid, *relname text, relnamespace oid $schema_oid, reltype oid 0, reloftype oid 0,
 		relowner oid $owner_oid, relam oid 0, reltablespace oid 0, relpages int4 0,
 		reltuples float4 -1, reltoastrelid oid 0, relhasindex bool f, relpersistence text p, relkind text, relnatts int2, relchecks int2 0,
-		relhasrules bool f, relhastriggers bool f, relrowsecurity bool f, relforcerowsecurity bool f, relreplident text d, relispartition bool f,
-		relacl text[] $acl, reloptions text[], relpartbound text`, listTableAndIndexes, describeClass),
+		relhasrules bool f, relhastriggers bool f, relrowsecurity bool f, relforcerowsecurity bool f, relreplident text n, relispartition bool f,
+		relacl text[] $acl, reloptions text[], relpartbound text, relispopulated bool t`, listTableAndIndexes, describeClass),
 	"pg_attribute": newTableRelation(`*attrelid oid, attname name, atttypid oid, attlen int2, attnum int2, atttypmod int4, attnotnull bool f,
 		atthasdef bool f, attidentity text '', attgenerated text '', attisdropped bool f, attcollation oid 0, attstorage text p,
-		attcompression text '', attstattarget int2, attacl text[], attndims int2 0`, listAllAttributes, describeAttribute),
+		attcompression text '', attstattarget int2, attacl text[], attndims int2 0, attoptions text[]`, listAllAttributes, describeAttribute),
 	"pg_attrdef": newDependentTableRelation("*adrelid oid $oid, adnum int2, adbin text", listDefaults, func(o *Objects, a attribute) row {
 		return row{"adnum": newInt(a.number), "adbin": types.NewText(o.formatDefault(a.column))}
 	}),
-	"pg_index": newTableRelation(`*indexrelid oid, *indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indnullsnotdistinct bool f,
+	"pg_index": newTableRelation(`*indexrelid oid, *indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indnullsnotdistinct bool,
 		indisprimary bool, indimmediate bool t, indisclustered bool f, indisvalid bool t, indisreplident bool f, indisready bool t,
 		indisexclusion bool f, indkey int2vector, indoption int2vector, indclass oidvector, indcollation oidvector, indexprs text, indpred text`,
 		listIndexes, describeIndex),
@@ -65,11 +72,15 @@ var relations = map[string]*Relation{
 		selectKinds(catalog.KindView), func(o *Objects, view object) row {
 			return row{"definition": formatView(o, []types.Datum{newInt(view.getOID())})}
 		}),
-	"pg_statio_all_tables": newTableRelation("*relid oid $oid, schemaname text $schema, *relname text $name", selectKinds(catalog.KindTable), describeByProperties),
-	"pg_stat_user_indexes": newTableRelation("*relid oid $oid, *indexrelid oid, schemaname text $schema, *relname text $name, *indexrelname text",
-		listIndexes, func(o object) row {
-			return row{"indexrelid": newInt(o.getOID()), "indexrelname": types.NewText(o.getName())}
+	"pg_matviews": newDependentTableRelation(
+		"schemaname text $schema, *matviewname text $name, matviewowner text $owner, tablespace text, hasindexes bool, ispopulated bool, definition text",
+		selectKinds(catalog.KindMaterializedView), func(o *Objects, view object) row {
+			class := describeClass(view)
+			return row{"hasindexes": class["relhasindex"], "ispopulated": class["relispopulated"], "definition": formatView(o, []types.Datum{class["oid"]})}
 		}),
+	"pg_statio_all_tables": newTableRelation("*relid oid $oid, schemaname text $schema, *relname text $name", selectKinds(catalog.KindTable), describeByProperties),
+	"pg_stat_user_indexes": indexUsageRelation,
+	"pg_stat_user_tables":  tableUsageRelation,
 	"pg_indexes": newTableRelation("schemaname text $schema, *tablename text $name, *indexname text, indexdef text", listIndexes, func(o object) row {
 		return row{"indexname": types.NewText(o.getName()), "indexdef": types.NewText(o.table.FormatIndex(o.index))}
 	}),
@@ -81,22 +92,19 @@ var relations = map[string]*Relation{
 		return row{"name": types.NewText(o.table.GetKey()), "definition": types.NewText(o.table.FormatDefinition()), "building_index_count": newInt(len(building))}
 	}),
 
+	"pg_extension": newConstantRelation("oid oid 13000, extname text, extowner oid 10, extnamespace oid 11, extrelocatable bool f, extversion text",
+		row{"extname": types.NewText(catalog.PreinstalledExtensionName), "extversion": types.NewText(catalog.ExtensionVersions[catalog.PreinstalledExtensionName])}),
+	"pg_available_extensions": newConstantRelation("name text, default_version text, installed_version text, comment text", listAvailableExtensions()...),
+
 	// Ordex has no objects of these kinds.
-	"pg_extension":     newConstantRelation("oid oid, extname text, extowner oid, extnamespace oid, extrelocatable bool, extversion text"),
 	"pg_foreign_table": newConstantRelation("ftrelid oid, ftserver oid, ftoptions text[]"),
 	"pg_inherits":      newConstantRelation("inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"),
-	"pg_matviews": newConstantRelation(
-		"schemaname text, matviewname text, matviewowner text, tablespace text, hasindexes bool, ispopulated bool, definition text"),
 	"pg_policies": newConstantRelation(
 		"schemaname text, tablename text, policyname text, permissive text, roles text[], cmd text, qual text, with_check text"),
 	"pg_policy": newConstantRelation(
 		"oid oid, polname text, polrelid oid, polcmd text, polpermissive bool, polroles oid[], polqual text, polwithcheck text"),
-	"pg_publication": newConstantRelation(
-		"oid oid, pubname text, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, pubdelete bool, pubtruncate bool, pubviaroot bool"),
-	"pg_publication_namespace": newConstantRelation("oid oid, pnpubid oid, pnnspid oid"),
-	"pg_publication_rel":       newConstantRelation("oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2[]"),
-	"pg_range":                 newConstantRelation("rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, rngsubopc oid"),
-	"pg_rewrite":               newConstantRelation("oid oid, rulename text, ev_class oid, ev_type text, ev_enabled text, is_instead bool"),
+	"pg_range":   newConstantRelation("rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, rngsubopc oid"),
+	"pg_rewrite": newConstantRelation("oid oid, rulename text, ev_class oid, ev_type text, ev_enabled text, is_instead bool"),
 	"pg_statistic_ext": newConstantRelation(
 		"oid oid, stxrelid oid, stxname text, stxnamespace oid, stxowner oid, stxkeys int2[], stxstattarget int2, stxkind text[]"),
 	"pg_trigger": newConstantRelation(`oid oid, tgrelid oid, tgparentid oid, tgname text, tgfoid oid, tgtype int2, tgenabled text, tgisinternal bool,
@@ -109,6 +117,15 @@ func listScriptStatements(objects *Objects, ctx *expr.Context) ([]catalog.Script
 		err = ctx.Reserve(len(statements[i].Text))
 	}
 	return statements, err
+}
+
+// listAvailableExtensions reports each extension as installed, since CREATE EXTENSION adds nothing.
+func listAvailableExtensions() (rows []row) {
+	for _, name := range slices.Sorted(maps.Keys(catalog.ExtensionVersions)) {
+		version := types.NewText(catalog.ExtensionVersions[name])
+		rows = append(rows, row{"name": types.NewText(name), "default_version": version, "installed_version": version})
+	}
+	return rows
 }
 
 func describeCollation(name string) row {

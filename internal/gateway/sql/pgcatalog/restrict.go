@@ -110,7 +110,7 @@ func (s *Scan) EstimateRowCount(conditions []expr.Expr) float64 {
 // findKey returns the value to which condition equates a key column, or nil.
 func (s *Scan) findKey(condition expr.Expr) expr.Expr {
 	isKey := func(column Column) bool { return column.isKey }
-	return s.findEqualValue(condition, isKey, types.OID, types.Int4, types.Int8, types.Text, types.Varchar, types.Name)
+	return s.findEqualValue(condition, isKey, types.OID, types.RegClass.GetType(), types.Int4, types.Int8, types.Text, types.Varchar, types.Name)
 }
 
 // findColumnNumber returns the value to which condition equates the column number of an attribute, or nil.

@@ -15,23 +15,18 @@ import (
 
 var (
 	rolesRelation = newObjectRelation(`oid oid $oid, rolname text $name, rolsuper bool, rolcanlogin bool, rolinherit bool t, rolcreaterole bool f,
-		rolcreatedb bool f, rolconnlimit int4 -1, rolvaliduntil timestamptz, rolreplication bool f, rolbypassrls bool f, rolpassword text ********`,
+		rolcreatedb bool f, rolconnlimit int4 -1, rolvaliduntil timestamptz, rolreplication bool, rolbypassrls bool f, rolpassword text ********`,
 		catalog.KindRole, func(role *catalog.Object) row {
-			return row{"rolsuper": types.NewBool(role.Role.IsSuperuser), "rolcanlogin": types.NewBool(role.Role.CanLogIn)}
+			return row{"rolsuper": types.NewBool(role.Role.IsSuperuser), "rolcanlogin": types.NewBool(role.Role.CanLogIn), "rolreplication": types.NewBool(role.Role.CanReplicate)}
 		})
-	usersRelation = newCatalogRelation("usename text, usesysid oid, usecreatedb bool f, usesuper bool, userepl bool f, usebypassrls bool f, passwd text ********",
+	usersRelation = newCatalogRelation("usename text, usesysid oid, usecreatedb bool f, usesuper bool, userepl bool, usebypassrls bool f, passwd text ********",
 		func(objects *Objects, _ *expr.Context) ([]*catalog.Object, error) {
 			return slices.DeleteFunc(objects.catalog.ListObjects(catalog.KindRole), func(role *catalog.Object) bool { return !role.Role.CanLogIn }), nil
 		}, func(_ *Objects, role *catalog.Object) row {
-			return row{"usename": types.NewText(role.Name), "usesysid": newOID(role.ID), "usesuper": types.NewBool(role.Role.IsSuperuser)}
+			return row{"usename": types.NewText(role.Name), "usesysid": newOID(role.ID), "usesuper": types.NewBool(role.Role.IsSuperuser), "userepl": types.NewBool(role.Role.CanReplicate)}
 		})
 	membersRelation = newCatalogRelation("roleid oid, member oid, grantor oid 10, admin_option bool f, inherit_option bool t, set_option bool t",
 		listMemberships, func(_ *Objects, ids [2]uint32) row { return row{"roleid": newOID(ids[0]), "member": newOID(ids[1])} })
-	tablePrivilegesRelation = newDependentTableRelation("grantor text $owner, grantee text, "+standardTableColumns+"privilege_type text, is_grantable text",
-		listPrivileges, func(objects *Objects, p privilege) row {
-			grantee := cmp.Or(getRoleName(objects.catalog, p.roleID), "PUBLIC")
-			return row{"grantee": types.NewText(grantee), "privilege_type": types.NewText(p.name), "is_grantable": newYesOrNo(p.isOwner)}
-		})
 )
 
 // getRoleName returns "" for PUBLIC or a dropped role.
@@ -57,24 +52,25 @@ func listGrants(entry catalog.Entry) []catalog.Grant {
 	return append([]catalog.Grant{owner}, catalog.ChangeGrants(entry.GetProperties().Grants, owner, true)...)
 }
 
-type privilege struct {
-	roleID  uint32
-	name    string
-	isOwner bool
-}
-
-func listPrivileges(table *numberedTable) (privileges []privilege) {
-	if table.entry.GetKind() == catalog.KindSequence {
-		return nil
-	}
-	for i, grant := range listGrants(table.entry) {
-		for _, name := range grant.Privileges.ListNames() {
-			if name != "MAINTAIN" { // It is not in the SQL standard.
-				privileges = append(privileges, privilege{grant.RoleID, name, i == 0})
+// newTablePrivilegesRelation lists the privileges that the role has granted or received and, if includesPublic is set, those of PUBLIC.
+func newTablePrivilegesRelation(includesPublic bool) *Relation {
+	const columns = "grantor text $owner, grantee text, " + standardTableColumns + "privilege_type text, is_grantable text"
+	return newFilteredTableRelation(columns, func(objects *Objects, table *numberedTable) (rows []row) {
+		if table.entry.GetKind() == catalog.KindSequence || table.Materialized != nil {
+			return nil
+		}
+		for i, grant := range listGrants(table.entry) {
+			isGrantee := objects.principal.IsMemberOf(grant.RoleID) && (includesPublic || grant.RoleID != catalog.Everyone)
+			if !isGrantee && !isOwner(objects.principal, table.entry) {
+				continue
+			}
+			grantee := types.NewText(cmp.Or(getRoleName(objects.catalog, grant.RoleID), "PUBLIC"))
+			for _, name := range (grant.Privileges & standardTablePrivileges).ListNames() {
+				rows = append(rows, row{"grantee": grantee, "privilege_type": types.NewText(name), "is_grantable": newYesOrNo(i == 0)})
 			}
 		}
-	}
-	return privileges
+		return rows
+	})
 }
 
 func formatAccessList(schema *catalog.Catalog, entry catalog.Entry) types.Datum {
@@ -89,31 +85,56 @@ func formatAccessList(schema *catalog.Catalog, entry catalog.Entry) types.Datum 
 }
 
 // privilegeFunctions has the identifier type of the object of each function that tests a privilege.
-var privilegeFunctions = map[string]string{"has_table_privilege": "regclass", "has_sequence_privilege": "regclass", "has_schema_privilege": "regnamespace"}
+var privilegeFunctions = map[string]types.Identifier{
+	"has_table_privilege": types.RegClass, "has_sequence_privilege": types.RegClass, "has_schema_privilege": types.RegNamespace,
+}
 
-// newPrivilegeCall takes the arguments [role,] object, privileges.
-func (o *Objects) newPrivilegeCall(name string, arguments []expr.Expr) (_ expr.Expr, err error) {
+// bindPrivilegeArguments converts ([role,] object, ...) into the OIDs of the role and of an object of objectKind.
+func bindPrivilegeArguments(name string, objectKind types.Identifier, arguments []expr.Expr) (_ []expr.Expr, err error) {
 	if len(arguments) == 2 {
 		user, _ := expr.NewFunction("current_user", nil)
 		arguments = append([]expr.Expr{user}, arguments...)
 	}
-	// The name of the role is text, whereas that of the object is SQL.
-	if len(arguments) > 0 && !ConvertToOID(arguments[0]).Type().IsInteger() {
-		arguments[0], err = expr.NewStableCall(name, types.Text, []types.Type{types.Text}, []expr.Expr{arguments[0]}, func(values []types.Datum) (types.Datum, error) {
-			if values[0].IsNull() {
-				return types.Null, nil
-			}
-			return types.NewText(catalog.QuoteName(values[0].Text())), nil
-		})
+	if len(arguments) > 0 {
+		if arguments[0], err = quoteRoleName(name, arguments[0]); err != nil {
+			return nil, err
+		}
+	}
+	for i, kind := range []types.Identifier{types.RegRole, objectKind}[:min(len(arguments), 2)] {
+		arguments[i], err = NewOIDCast(kind, arguments[i])
 		if err != nil {
 			return nil, err
 		}
 	}
-	for i, typeName := range []string{"regrole", privilegeFunctions[name]}[:min(len(arguments), 2)] {
-		arguments[i], err = o.NewOIDCast(typeName, arguments[i])
-		if err != nil {
-			return nil, err
+	return arguments, nil
+}
+
+// newMembershipCall binds pg_has_role. Every membership can be both inherited and set.
+func (o *Objects) newMembershipCall(name string, arguments []expr.Expr) (_ expr.Expr, err error) {
+	if index := len(arguments) - 2; index >= 0 {
+		arguments[index], err = quoteRoleName(name, arguments[index])
+	}
+	if err == nil {
+		arguments, err = bindPrivilegeArguments(name, types.RegRole, arguments)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return expr.NewStableCall(name, types.Bool, []types.Type{types.OID, types.OID, types.Text}, arguments, func(values []types.Datum) (types.Datum, error) {
+		if slices.ContainsFunc(values, types.Datum.IsNull) {
+			return types.Null, nil
 		}
+		if !slices.Contains([]string{"member", "usage", "set"}, strings.ToLower(values[2].Text())) {
+			return types.Null, sqlerror.Newf(pgerrcode.InvalidParameterValue, `unrecognized privilege type: "%s"`, values[2].Text())
+		}
+		return types.NewBool(o.catalog.NewPrincipal(ConvertOIDToID(values[0].Int())).CanActAs(ConvertOIDToID(values[1].Int()))), nil
+	})
+}
+
+// newPrivilegeCall takes the arguments [role,] object, privileges.
+func (o *Objects) newPrivilegeCall(name string, arguments []expr.Expr) (_ expr.Expr, err error) {
+	if arguments, err = bindPrivilegeArguments(name, privilegeFunctions[name], arguments); err != nil {
+		return nil, err
 	}
 	return expr.NewStableCall(name, types.Bool, []types.Type{types.OID, types.OID, types.Text}, arguments, func(values []types.Datum) (types.Datum, error) {
 		var privileges catalog.Privileges
@@ -130,5 +151,18 @@ func (o *Objects) newPrivilegeCall(name string, arguments []expr.Expr) (_ expr.E
 		default:
 			return types.NewBool(o.catalog.NewPrincipal(ConvertOIDToID(values[0].Int())).HasAny(entry, privileges)), nil
 		}
+	})
+}
+
+// quoteRoleName turns the plain name of a role into SQL, which a cast to regrole takes. It keeps an OID.
+func quoteRoleName(functionName string, role expr.Expr) (expr.Expr, error) {
+	if role.Type().IsInteger() {
+		return role, nil
+	}
+	return expr.NewStableCall(functionName, types.Text, []types.Type{types.Text}, []expr.Expr{role}, func(values []types.Datum) (types.Datum, error) {
+		if values[0].IsNull() {
+			return types.Null, nil
+		}
+		return types.NewText(catalog.QuoteName(values[0].Text())), nil
 	})
 }

@@ -40,7 +40,7 @@ func (s *Scan) startRows(ctx *expr.Context, input []types.Datum) (rowIterator, e
 	}
 	tables, err := s.listTables(ctx, input)
 	objects := *s.Objects
-	objects.hasISOIntervals = ctx.HasISOIntervals
+	objects.hasISOIntervals, objects.principal = ctx.HasISOIntervals, ctx.Session.(Source).GetPrincipal()
 	if s.columnNumber != nil && err == nil {
 		var number types.Datum
 		if number, err = s.columnNumber.Eval(ctx, input); !number.IsNull() {
@@ -50,7 +50,7 @@ func (s *Scan) startRows(ctx *expr.Context, input []types.Datum) (rowIterator, e
 	var rows []row
 	return func() (next row) {
 		for len(rows) == 0 && len(tables) > 0 {
-			if !s.Relation.hidesUnusable || s.Objects.isUsable(ctx, tables[0].entry) {
+			if s.Relation.isListed(objects.principal, tables[0].entry) {
 				rows = s.Relation.listTableRows(&objects, tables[0])
 			}
 			tables = tables[1:]

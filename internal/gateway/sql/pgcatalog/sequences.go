@@ -18,8 +18,8 @@ var (
 		listSequence, func(o object) row { return describeSequence(o.table.entry.(*catalog.Object).Sequence) })
 	sequencesRelation = newCatalogRelation(`schemaname text, sequencename text, sequenceowner text, data_type text, start_value int8, min_value int8,
 		max_value int8, increment_by int8, cycle bool, cache_size int8 1, last_value int8`, listSequenceStates, func(_ *Objects, state row) row { return state })
-	standardSequencesRelation = newTableRelation(`sequence_catalog text ordex, sequence_schema text $schema, *sequence_name text $name, data_type text,
-		start_value text, minimum_value text, maximum_value text, increment text, cycle_option text`, listSequence, describeStandardSequence)
+	standardSequencesRelation = newFilteredTableRelation(`sequence_catalog text ordex, sequence_schema text $schema, *sequence_name text $name, data_type text,
+		start_value text, minimum_value text, maximum_value text, increment text, cycle_option text`, listStandardSequence)
 	// dependenciesRelation has only the columns that own sequences.
 	dependenciesRelation = newDependentTableRelation("classid oid 1259, *objid oid $oid, objsubid int4 0, refclassid oid 1259, refobjid oid, refobjsubid int4, deptype text",
 		listOwnedSequence, describeOwnership)
@@ -37,8 +37,21 @@ func describeSequence(sequence *catalog.Sequence) row {
 	}
 }
 
-func describeStandardSequence(o object) row {
-	sequence := o.table.entry.(*catalog.Object).Sequence
+// listStandardSequence omits the sequence of an identity column, as PostgreSQL does.
+func listStandardSequence(objects *Objects, table *numberedTable) []row {
+	entry, isObject := table.entry.(*catalog.Object)
+	if !isObject || entry.Sequence == nil || objects.isIdentitySequence(entry) {
+		return nil
+	}
+	return []row{describeStandardSequence(entry.Sequence)}
+}
+
+func (o *Objects) isIdentitySequence(sequence *catalog.Object) bool {
+	table, position := o.catalog.FindOwningColumn(sequence)
+	return sequence.IsInTable && !table.Columns[position].SequenceObject.IsSerial
+}
+
+func describeStandardSequence(sequence *catalog.Sequence) row {
 	low, high := sequence.GetBounds()
 	format := func(value int64) types.Datum { return types.NewText(strconv.FormatInt(value, 10)) }
 	return row{
@@ -87,7 +100,7 @@ func listOwnedSequence(table *numberedTable) []*catalog.Object {
 func describeOwnership(objects *Objects, sequence *catalog.Object) row {
 	table, position := objects.catalog.FindOwningColumn(sequence)
 	dependencyType := "a"
-	if sequence.IsInTable && !table.Columns[position].SequenceObject.IsSerial {
+	if objects.isIdentitySequence(sequence) {
 		dependencyType = "i"
 	}
 	return row{"refobjid": newOID(table.ID), "refobjsubid": newInt(table.GetColumnNumber(position)), "deptype": types.NewText(dependencyType)}

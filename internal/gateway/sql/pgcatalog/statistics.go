@@ -20,10 +20,11 @@ func listStatements(ctx *expr.Context) ([]*metapb.StatementStatistics, error) {
 	return ctx.Session.(Source).ListStatements(false)
 }
 
+func newMilliseconds(nanoseconds int64) types.Datum {
+	return types.NewFloat(float64(nanoseconds) / float64(time.Millisecond))
+}
+
 func describeStatement(s *metapb.StatementStatistics) row {
-	newMilliseconds := func(nanoseconds int64) types.Datum {
-		return types.NewFloat(float64(nanoseconds) / float64(time.Millisecond))
-	}
 	return row{
 		"queryid": newInt(int64(s.QueryId)), "query": types.NewText(s.Query), "calls": newInt(s.CallCount), "rows": newInt(s.RowCount), "keys_read": newInt(s.KeyCount),
 		"total_exec_time": newMilliseconds(s.TotalNanoseconds), "mean_exec_time": newMilliseconds(s.TotalNanoseconds / s.CallCount),
@@ -54,7 +55,7 @@ func (o object) listMeasuredIndexes(functionName string) []*catalog.Index {
 
 func (o *Objects) newSizeCall(name string, arguments []expr.Expr) (_ expr.Expr, err error) {
 	if len(arguments) > 0 {
-		arguments[0], err = o.NewOIDCast("regclass", arguments[0])
+		arguments[0], err = NewOIDCast(types.RegClass, arguments[0])
 	}
 	if err != nil {
 		return nil, err

@@ -95,7 +95,7 @@ func getTypeCategory(t types.Type) string {
 		return "E"
 	case t == types.Bool:
 		return "B"
-	case t.IsDateTime():
+	case t.IsDateTime() || t == types.Time:
 		return "D"
 	case t.IsNumber():
 		return "N"

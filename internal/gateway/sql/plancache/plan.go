@@ -20,10 +20,8 @@ type Plan[C comparable] struct {
 
 	catalogVersion uint64
 	searchPath     []string
-	// usesLegacyRules is nil unless the plan was made while it returned true.
-	usesLegacyRules func() bool
-	declaredTypes   []types.Type
-	fixedLiterals   []fixedLiteral
+	declaredTypes  []types.Type
+	fixedLiterals  []fixedLiteral
 	// literalBytes bounds the size of the constants that the plan has taken from its text.
 	literalBytes int
 	// references is empty unless other estimates could give another plan.
@@ -39,9 +37,6 @@ type Plan[C comparable] struct {
 // BuildPlan plans a statement without caching it.
 func (c *Cache[C]) BuildPlan(schema *catalog.Catalog, node *pg.Node, options planner.Options) (*Plan[C], error) {
 	plan := &Plan[C]{catalogVersion: schema.Version, searchPath: schema.SearchPath}
-	if c.UsesLegacyRules != nil && c.UsesLegacyRules() {
-		options.IsLegacy, plan.usesLegacyRules = true, c.UsesLegacyRules
-	}
 	// Specializations use the same estimates, so that they agree on the classes.
 	estimates := map[*catalog.Table]*catalog.Statistics{}
 	options.GetStatistics = func(table *catalog.Table) *catalog.Statistics {
@@ -81,8 +76,7 @@ func (c *Cache[C]) completePlan(plan *Plan[C], schema *catalog.Catalog, node *pg
 
 // IsCurrent reports whether the plan was made with schema and with the newest estimates.
 func (p *Plan[C]) IsCurrent(schema *catalog.Catalog) bool {
-	return p.catalogVersion == schema.Version && slices.Equal(p.searchPath, schema.SearchPath) &&
-		(p.usesLegacyRules == nil || p.usesLegacyRules()) && p.useEstimates()
+	return p.catalogVersion == schema.Version && slices.Equal(p.searchPath, schema.SearchPath) && p.useEstimates()
 }
 
 // useEstimates keeps the estimates of the plan refreshed, and reports whether they are the newest.

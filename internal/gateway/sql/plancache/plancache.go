@@ -51,9 +51,6 @@ var (
 // Cache maps statement text to plans. C is the caller's compiled form of a plan, a pointer to an
 // immutable value. It is safe for concurrent use.
 type Cache[C comparable] struct {
-	// UsesLegacyRules may be nil. It gives planner.Options.IsLegacy, and never changes from false to true.
-	UsesLegacyRules func() bool
-
 	maxBytes   int
 	statistics *statistics.Cache
 	compile    func(*planner.Statement) (C, error)
@@ -160,7 +157,7 @@ func (c *Cache[C]) addEntry(key, text string, literals []parser.Literal, tokenCo
 		t.Statement, t.entry = statement, added
 		t.firstLiteral, t.endLiteral = countLiteralsBefore(statement.Offset), countLiteralsBefore(statement.Offset+len(statement.Text))
 	}
-	if added.unitBytes > c.maxBytes/maxEntryFraction || !isWorthCaching(parsed) {
+	if added.unitBytes > c.maxBytes/maxEntryFraction || !isCacheable(parsed) {
 		return added, nil
 	}
 	c.mutex.Lock()
@@ -172,8 +169,8 @@ func (c *Cache[C]) addEntry(key, text string, literals []parser.Literal, tokenCo
 	return added, nil
 }
 
-// isWorthCaching excludes DDL, which runs once.
-func isWorthCaching(statements []parser.Statement) bool {
+// isCacheable excludes DDL, which runs once.
+func isCacheable(statements []parser.Statement) bool {
 	return !slices.ContainsFunc(statements, func(statement parser.Statement) bool {
 		switch statement.Node.GetNode().(type) {
 		case *pg.Node_CreateStmt, *pg.Node_IndexStmt, *pg.Node_DropStmt, *pg.Node_AlterTableStmt, *pg.Node_CreateRoleStmt, *pg.Node_AlterRoleStmt:

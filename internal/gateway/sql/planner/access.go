@@ -21,6 +21,9 @@ type Access struct {
 // requirePrivilege records an access of the user. Inside a view it checks that of the view's owner, which is the same for
 // all sessions.
 func (b *binder) requirePrivilege(entry catalog.Entry, privilege catalog.Privileges) error {
+	if table, isTable := entry.(*catalog.Table); isTable && table.IsUnverified {
+		return table.CheckVerified()
+	}
 	if b.stored != nil && b.stored.owner != nil {
 		return b.stored.owner.CheckAny(entry, privilege)
 	}

@@ -24,8 +24,12 @@ func (b *binder) bindAggregate(s *scope, node *pg.FuncCall, name string) (expr.E
 	}
 	// The subqueries of the arguments move with the call.
 	inner := s.withBlock(&logical.Query{})
-	// The keys of ORDER BY are compared with the arguments of DISTINCT.
-	inner.buildGuard, inner.keepsLiterals = nil, s.keepsLiterals || node.AggDistinct && len(node.AggOrder) > 0
+	inner.buildGuard = nil
+	if node.AggDistinct && len(node.AggOrder) > 0 {
+		// The keys of ORDER BY are compared with the arguments.
+		inner.keepsLiterals = true
+		b.beginRecordingQualifiers()
+	}
 	argumentScope, bindFilter := b.guardByCondition(inner.withClause(aggregateClause), node.AggFilter, "FILTER")
 	arguments, err := b.bindArguments(argumentScope, name, node.Args)
 	if err != nil {
@@ -125,14 +129,15 @@ func (b *binder) bindAggregateOrder(s *scope, node *pg.FuncCall, arguments []exp
 
 // bindAggregateKey binds a key of ORDER BY. With DISTINCT, one that repeats an argument with a subquery is that argument.
 func (b *binder) bindAggregateKey(s *scope, node *pg.FuncCall, arguments []expr.Expr, key *pg.Node) (expr.Expr, error) {
-	index := slices.IndexFunc(node.Args, func(argument *pg.Node) bool {
-		return b.spellings.areEqualMessages(argument.ProtoReflect(), key.ProtoReflect())
-	})
+	index := slices.IndexFunc(node.Args, func(argument *pg.Node) bool { return b.qualifiers.areEqual(argument, key) })
+	if index < 0 {
+		index = slices.IndexFunc(node.Args, func(argument *pg.Node) bool { return areEqualWithoutQualifiers(argument, key) })
+	}
 	if !node.AggDistinct || index < 0 || len(arguments) != len(node.Args) || !containsNode(func(part *pg.Node) bool { return part.GetSubLink() != nil }, key) {
 		return b.bindExpression(s, key)
 	}
-	b.repetitions = append(b.repetitions, repetition{key, node.Args[index]})
-	return arguments[index], nil
+	value, err := b.bindUnlessRepeated(s, key, node.Args[index])
+	return cmp.Or(value, arguments[index]), err
 }
 
 // findAggregateScope returns the innermost scope that owns one of slots, or s.
@@ -183,7 +188,7 @@ func (b *binder) checkGrouping(result *boundSelect, node *pg.SelectStmt) error {
 		values = append(values, call.listInputs()...)
 	}
 	err := checker.checkExpressions(append(values, query.Having...))
-	b.stored.recordDependentKeys(result, node, *checker.dependentSlots)
+	b.recorder.recordDependentKeys(result, node, *checker.dependentSlots)
 	return err
 }
 

@@ -32,35 +32,20 @@ func findArbiters(table *logical.Table, clause *pg.OnConflictClause) ([]*catalog
 		}
 		return []*catalog.Index{index}, nil
 	}
-	target, err := bindConflictTarget(table, infer, false)
+	target, err := bindConflictTarget(table, infer, expr.CurrentVariant)
 	if sqlerror.HasCode(err, pgerrcode.UndefinedParameter) {
 		return nil, newUnsupportedError(infer.Location, "a parameter in a conflict target")
 	} else if err != nil {
 		return nil, err
 	}
-	// The index may be a legacy definition, and may have been defined with the zone localtime.
-	for _, variant := range []struct{ isLegacy, replacesZone bool }{{true, false}, {false, true}, {true, true}} {
-		if slices.ContainsFunc(arbiters, target.matches) {
-			break
-		}
-		node := &pg.Node{Node: &pg.Node_InferClause{InferClause: infer}}
-		if variant.replacesZone {
-			if node, err = replaceHostZone(node); err != nil {
-				break
-			}
-		}
-		if other, err := bindConflictTarget(table, node.GetInferClause(), variant.isLegacy); err == nil {
-			target = other
-		}
-	}
-	arbiters = slices.DeleteFunc(arbiters, func(index *catalog.Index) bool { return !target.matches(index) })
+	arbiters = slices.DeleteFunc(arbiters, func(index *catalog.Index) bool { return !target.matches(index) && !isDefinedBy(table, index, infer) })
 	if len(arbiters) == 0 {
 		return nil, newError(noLocation, pgerrcode.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification")
 	}
 	// An index that has the rows of all the others finds every conflict.
 	for _, widest := range arbiters {
 		if !slices.ContainsFunc(arbiters, func(other *catalog.Index) bool {
-			return !target.isImplied(widest, target.table.ListIndexConditions(other))
+			return other.HasEqualNulls && !widest.HasEqualNulls || !target.isImplied(widest, target.table.ListIndexConditions(other))
 		}) {
 			return []*catalog.Index{widest}, nil
 		}
@@ -71,13 +56,30 @@ func findArbiters(table *logical.Table, clause *pg.OnConflictClause) ([]*catalog
 	return arbiters, nil
 }
 
+// isDefinedBy reports whether index matches infer once that is bound as the definition of index was: with its variant,
+// and with the name of the zone localtime.
+func isDefinedBy(table *logical.Table, index *catalog.Index, infer *pg.InferClause) bool {
+	if index.IsPlain() {
+		return false
+	}
+	variant, node := expr.CurrentVariant, &pg.Node{Node: &pg.Node_InferClause{InferClause: infer}}
+	if index.IsLegacy() {
+		variant = expr.LegacyVariant
+	}
+	if !index.MayUseHostZone() {
+		node, _ = replaceHostZone(node) // A zone without a name matches no index.
+	}
+	target, err := bindConflictTarget(table, node.GetInferClause(), variant)
+	return err == nil && target.matches(index)
+}
+
 // conflictTarget has the expressions of ON CONFLICT (keys) WHERE conditions. Slot i is the table's column i.
 type conflictTarget struct {
 	table            *logical.Table
 	keys, conditions []expr.Expr
 }
 
-func bindConflictTarget(table *logical.Table, infer *pg.InferClause, isLegacy bool) (*conflictTarget, error) {
+func bindConflictTarget(table *logical.Table, infer *pg.InferClause, variant expr.Variant) (*conflictTarget, error) {
 	aliased := *table.Table
 	aliased.Name = table.Alias
 	target := &conflictTarget{table: &logical.Table{Table: table.Table}}
@@ -90,7 +92,7 @@ func bindConflictTarget(table *logical.Table, infer *pg.InferClause, isLegacy bo
 			return nil, newError(infer.Location, pgerrcode.InvalidColumnReference, "ASC/DESC and NULLS FIRST/LAST are not allowed in ON CONFLICT clause")
 		}
 		column := pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(element.Name)}, infer.Location)
-		key, _, err := bindIndexExpression(cmp.Or(element.Expr, column), &aliased, false, isLegacy)
+		key, err := bindIndexExpression(cmp.Or(element.Expr, column), &aliased, false, variant)
 		if err != nil {
 			return nil, err
 		}
@@ -99,7 +101,7 @@ func bindConflictTarget(table *logical.Table, infer *pg.InferClause, isLegacy bo
 	if infer.WhereClause == nil {
 		return target, nil
 	}
-	predicate, _, err := bindIndexExpression(infer.WhereClause, &aliased, true, isLegacy)
+	predicate, err := bindIndexExpression(infer.WhereClause, &aliased, true, variant)
 	target.conditions = expr.SplitConjunction(predicate)
 	return target, err
 }
@@ -145,12 +147,24 @@ func (b *binder) addConflictLookup(s *scope, existing *logical.Table, index *cat
 				return nil, err
 			}
 		}
-		condition, err := expr.NewComparison(expr.Equal, key, value)
+		condition, err := newKeyEquality(existing, index, key, value)
 		if err != nil {
 			return nil, err
 		}
 		lookup.Conditions = append(lookup.Conditions, condition)
 	}
+	if index.HasEqualNulls && len(predicate) > 0 {
+		lookup.Conditions = append(lookup.Conditions, applyToProposed(isIndexed))
+	}
 	s.query.Relations = append(s.query.Relations, &logical.Relation{Join: plan.Left, Query: lookup})
 	return expr.NewNullTest(existing.ListPrimaryKey()[0], true)
+}
+
+// newKeyEquality returns the condition under which index takes value for a duplicate of key, one of its keys in table.
+func newKeyEquality(table *logical.Table, index *catalog.Index, key, value expr.Expr) (expr.Expr, error) {
+	column, isColumn := key.(*expr.Column)
+	if !index.HasEqualNulls || isColumn && table.Columns[column.Slot-table.FirstSlot].NotNull {
+		return expr.NewComparison(expr.Equal, key, value)
+	}
+	return expr.NewDistinctTest(key, value, true)
 }

@@ -55,36 +55,34 @@ type binder struct {
 	quotedLiterals    []*pg.A_Const
 	literalParameters []LiteralParameter
 
-	// legacyRules selects the variants of functions.
-	legacyRules expr.LegacyRules
-	// tableRules is the union of GetLegacyRules of the tables bound so far.
-	tableRules expr.LegacyRules
-	// hasLegacySyntax makes JSON constructors return json by default, and leaves ARRAY(subquery) without a name.
-	hasLegacySyntax bool
-	// usesRevisedSyntax reports that hasLegacySyntax would have changed a type or a name.
-	usesRevisedSyntax bool
+	// variant is expr.CurrentVariant except in a legacy definition.
+	variant expr.Variant
 
 	// keepsLiterals is scope.keepsLiterals for an expression and all its subqueries.
 	keepsLiterals bool
 	// assignedTypes is nil unless the binder is to find the types of the quoted literals that are its keys.
 	assignedTypes assignedTypes
 	repetitions   []repetition
-	spellings     spellings
+	qualifiers    qualifiers
 	// deferredColumns has the columns whose errors the arguments of windows have deferred.
 	deferredColumns []deferredColumn
 	// defaults has the bound defaults of the target table, by position.
 	defaults []expr.Expr
 
+	parts partState
 	// accesses becomes Statement.Accesses.
 	accesses []Access
+	// unpopulatedViewError becomes Statement.UnpopulatedViewError.
+	unpopulatedViewError error
 	// stored is set while the text of a view or a default is bound.
 	stored *storedText
+	// recorder is set while a definition is bound in order to be stored.
+	recorder *recorder
 
 	// columnTypes has the only enums that an expression can name if there is no catalog.
 	columnTypes []types.Type
 	// systemObjects is nil unless the statement uses the system catalogs.
-	systemObjects   *pgcatalog.Objects
-	identifierNames identifierNames
+	systemObjects *pgcatalog.Objects
 
 	queryCount, expressionCount, totalHeight int
 	// viewDepth sums the heights of the views that are being bound, each inside the last.
@@ -97,7 +95,7 @@ type origin struct {
 }
 
 func newBinder(schema *catalog.Catalog, options Options) *binder {
-	b := &binder{
+	return &binder{
 		catalog:       schema,
 		options:       options,
 		parameters:    expr.ParameterTypes{Types: slices.Clone(options.ParameterTypes)},
@@ -106,7 +104,6 @@ func newBinder(schema *catalog.Catalog, options Options) *binder {
 		locations:     map[*expr.Column]int32{},
 		subqueryNames: map[*pg.SubLink]string{},
 	}
-	return b.setLegacy(options.IsLegacy)
 }
 
 func (b *binder) checkComplexity() error {
@@ -164,10 +161,11 @@ func (b *binder) addOutput(columns ...*expr.Column) int {
 }
 
 // setResult makes targets, whose values are columns, the part of the output that the client sees.
-func (b *binder) setResult(statement *Statement, targets []target) {
+func (b *binder) setResult(s *scope, statement *Statement, targets []target) {
+	b.parts.targets = targets
 	for _, target := range targets {
-		column := target.value.(*expr.Column)
-		result := ResultColumn{Name: target.name, Type: column.Type()}
+		column := b.convertForClient(s, target.value.(*expr.Column))
+		result := ResultColumn{Name: target.name, Type: column.Type(), HasCollationC: b.asciiSlots.Has(column.Slot) && column.Type().Element().IsText()}
 		if origin, ok := b.origins[column.Slot]; ok && !b.viewSlots.Has(column.Slot) {
 			result.Table, result.ColumnIndex = origin.table.Table, origin.position
 		}
@@ -193,7 +191,7 @@ func (b *binder) bindConstant(s *scope, node *pg.A_Const) (expr.Expr, error) {
 	case *pg.A_Const_Boolval:
 		return expr.NewBoolean(value.Boolval.Boolval), nil
 	case *pg.A_Const_Sval:
-		return &expr.Constant{Value: types.NewText(value.Sval.Sval), AssignedTypes: b.assignedTypes[node]}, nil
+		return &expr.Constant{Value: types.NewText(value.Sval.Sval), AssignedTypes: b.assignedTypes[node], Identifiers: b.getLiteralResolver()}, nil
 	}
 	return nil, sqlerror.NewUnsupported("a bit string constant")
 }

@@ -83,9 +83,8 @@ func (b *binder) getCollation(values ...expr.Expr) (common collation) {
 	return common
 }
 
-// inheritCollation gives column the collation, and the identifier type, of the values that it holds.
+// inheritCollation gives column the collation of the values that it holds.
 func (b *binder) inheritCollation(column *expr.Column, values ...expr.Expr) {
-	b.inheritIdentifierType(column, values...)
 	if b.getCollation(values...).isASCII() {
 		b.asciiSlots.Add(column.Slot)
 	}
@@ -102,13 +101,12 @@ func (b *binder) newCollatedCall(name string, operands ...expr.Expr) (expr.Expr,
 	if !b.operandCollation.isASCII() || slices.Contains(operands, nil) {
 		return nil, nil
 	}
-	return b.legacyRules.NewASCIICall(name, operands)
+	return b.variant.NewASCIICall(name, operands)
 }
 
 // addTable allocates the slots of a table.
 func (b *binder) addTable(descriptor *catalog.Table, alias string) *logical.Table {
 	table := b.slots.AddTable(descriptor, alias)
-	b.tableRules |= descriptor.GetLegacyRules()
 	for position, column := range table.Columns {
 		if column.Collation != "" {
 			b.asciiSlots.Add(table.FirstSlot + position)

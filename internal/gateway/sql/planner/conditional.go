@@ -196,11 +196,7 @@ func (b *binder) bindCase(s *scope, node *pg.CaseExpr) (expr.Expr, error) {
 		if err != nil {
 			return nil, err
 		}
-		converted, err := b.convertForEquality(operand, []expr.Expr{condition}, branch.Expr)
-		if err != nil {
-			return nil, err
-		}
-		conditions = append(conditions, converted...)
+		conditions = append(conditions, condition)
 		result, err := b.bindExpression(getScope(i, true), branch.Result)
 		if err != nil {
 			return nil, err

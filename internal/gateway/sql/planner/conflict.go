@@ -91,6 +91,9 @@ func (b *binder) bindOnConflict(s *scope, node *pg.InsertStmt, table *logical.Ta
 	mutation := &Mutation{Table: table.Table, OldOffset: NoOffset, NewOffset: b.addOutput(newRow...), OnConflict: conflict}
 	conflict.ProposedOffset = mutation.NewOffset
 	if conflict.IsUpdate {
+		if err := b.catalog.CheckReplicaIdentity(table.Table, catalog.PublishUpdate); err != nil {
+			return nil, err
+		}
 		mutation.OldOffset, conflict.ProposedOffset = b.addOutput(getTableRow(table)...), b.addOutput(proposed...)
 	}
 	conflict.ActionOffset = b.addOutput(actionColumn)

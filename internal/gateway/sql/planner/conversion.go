@@ -10,9 +10,8 @@ import (
 
 // BindConversion binds the USING expression of ALTER COLUMN ... TYPE, and casts it to the type of column. Slot i
 // is column i of table.
-func BindConversion(node *pg.Node, table *catalog.Table, column *catalog.Column, isLegacy bool) (expr.Expr, error) {
+func BindConversion(node *pg.Node, table *catalog.Table, column *catalog.Column) (expr.Expr, error) {
 	b, s := newTableBinder(table)
-	b.setLegacy(isLegacy)
 	b.columnTypes = append([]types.Type{column.Type}, b.columnTypes...)
 	value, err := b.bindExpression(s.withClause("transform expressions"), node)
 	if err != nil {

@@ -58,7 +58,7 @@ func TestCopiesOfIndexExpressionReserveMemory(t *testing.T) {
 	table, _ := plannertest.NewCatalog(t, 1, "CREATE TABLE notes (a text PRIMARY KEY, b text); CREATE INDEX large ON notes (b)").GetTable("notes")
 	predicate, err := parser.ParseExpression("CASE a " + strings.Repeat("WHEN b THEN true ", 1000) + "END")
 	require.NoError(t, err)
-	table.Indexes[1].Predicate, err = planner.DefineIndexExpression(&expr.Context{}, predicate, table, true, false, &expr.StoredTotals{})
+	table.Indexes[1].Predicate, err = planner.Definer{Context: &expr.Context{}}.DefineIndexExpression(predicate, table, true, &expr.StoredTotals{})
 	require.NoError(t, err)
 	table.BuildLayouts()
 	schema := catalog.New(1, []*catalog.Table{table})

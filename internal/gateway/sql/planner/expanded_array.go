@@ -111,6 +111,8 @@ func (b *binder) bindFieldSelection(s *scope, node *pg.A_Indirection) (_ expr.Ex
 	var fields []target
 	if call := node.Arg.GetFuncCall(); isArrayExpansion(call) {
 		fields, err = b.bindArrayExpansion(s, call)
+	} else if findRecordFunction(call) != nil {
+		fields, err = b.bindSelectListRecord(s, call, false)
 	} else if names := listStrings(node.Arg.GetColumnRef().GetFields()); len(names) == 2 {
 		fields, err = s.findRecordFields(names[0], names[1], location)
 	}

@@ -201,30 +201,15 @@ func (b *binder) bindBooleanOperation(s *scope, node *pg.BoolExpr, isPredicate b
 }
 
 func (b *binder) bindCast(s *scope, node *pg.TypeCast) (expr.Expr, error) {
-	if name, _ := getBuiltInName(node.TypeName.Names); pgcatalog.IsIdentifierType(name) {
-		if array := node.Arg.GetAArrayExpr(); array != nil && len(node.TypeName.ArrayBounds) > 0 {
-			return b.bindIdentifierArray(s, array, &pg.TypeName{Names: node.TypeName.Names})
-		}
-		if literal := node.Arg.GetAConst().GetSval(); name == "regclass" && literal != nil && b.stored != nil && b.stored.isBeingDefined {
-			// The readers of a view are not checked.
-			if entry, _ := b.catalog.ResolveRelationText(literal.Sval); entry != nil && b.catalog.CheckNameUse(entry) != nil {
-				return nil, b.catalog.CheckNameUse(entry)
-			}
-		}
-		argument := node.Arg
-		if name == "regclass" && len(node.TypeName.ArrayBounds) == 0 && s.clause != defaultClause {
-			argument = b.followRelationLiteral(argument)
-		}
-		return b.bindSystemCall(s, []*pg.Node{argument}, func(objects *pgcatalog.Objects, arguments []expr.Expr) (expr.Expr, error) {
-			if len(node.TypeName.ArrayBounds) > 0 {
-				return objects.NewArrayCast(name, arguments[0])
-			}
-			return objects.NewCast(name, arguments[0])
-		})
-	}
-	target, err := b.bindType(node.TypeName)
+	target, err := b.bindCastType(node.TypeName)
 	if err != nil {
 		return nil, err
+	}
+	if literal := node.Arg.GetAConst().GetSval(); target == types.RegClass.GetType() && literal != nil && b.stored != nil && b.stored.isBeingDefined {
+		// The readers of a view are not checked.
+		if entry, _ := b.catalog.ResolveRelationText(literal.Sval); entry != nil && b.catalog.CheckNameUse(entry) != nil {
+			return nil, b.catalog.CheckNameUse(entry)
+		}
 	}
 	var operand expr.Expr
 	if array := node.Arg.GetAArrayExpr(); array != nil && target.IsArray {
@@ -235,23 +220,7 @@ func (b *binder) bindCast(s *scope, node *pg.TypeCast) (expr.Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	if target.IsText() {
-		return b.castToText(operand, target)
-	}
-	return expr.NewCast(pgcatalog.ConvertToOID(operand), target, expr.Explicit)
-}
-
-// bindIdentifierArray casts each element of node to a type such as regclass, so that a literal does not become text first.
-func (b *binder) bindIdentifierArray(s *scope, node *pg.A_ArrayExpr, elementType *pg.TypeName) (expr.Expr, error) {
-	oids := make([]expr.Expr, len(node.Elements))
-	for i, element := range node.Elements {
-		value, err := b.bindCast(s, &pg.TypeCast{Arg: element, TypeName: elementType})
-		if err != nil {
-			return nil, err
-		}
-		oids[i] = pgcatalog.ConvertToOID(value)
-	}
-	return expr.NewArray(oids, types.OID)
+	return expr.NewCast(operand, target, expr.Explicit)
 }
 
 func (b *binder) bindArray(s *scope, node *pg.A_ArrayExpr, elementType types.Type) (expr.Expr, error) {
@@ -278,6 +247,10 @@ func (b *binder) bindSubscript(s *scope, node *pg.A_Indirection) (expr.Expr, err
 		var bounds []expr.Expr
 		bounds, err = b.bindExpressions(s, []*pg.Node{indices.Lidx, indices.Uidx})
 		if err == nil && indices.IsSlice {
+			// Only the catalogs have arrays that start at 0. Elsewhere the slice must equal that of a stored index.
+			if bounds[0] == nil && b.systemObjects != nil {
+				bounds[0] = expr.NewConstant(types.NewInt(0), types.Int4)
+			}
 			value, err = expr.NewSlice(value, bounds[0], bounds[1])
 		} else if err == nil {
 			value, err = expr.NewSubscript(value, bounds[1])
@@ -299,21 +272,10 @@ func (b *binder) bindFunction(s *scope, name string, nodes []*pg.Node) (expr.Exp
 	if err != nil {
 		return nil, err
 	}
-	if name == "concat" || name == "concat_ws" || expr.IsJSONFunction(name) {
-		arguments = convertIdentifiersToNames(arguments)
-	}
 	if call, err := b.newCollatedCall(name, arguments...); call != nil || err != nil {
 		return call, err
 	}
-	return b.legacyRules.NewFunction(name, arguments)
-}
-
-// convertIdentifiersToNames prepares values such as a regclass for a function that takes their text format. It modifies arguments.
-func convertIdentifiersToNames(arguments []expr.Expr) []expr.Expr {
-	for i, argument := range arguments {
-		arguments[i] = pgcatalog.ConvertToName(argument)
-	}
-	return arguments
+	return b.variant.NewFunction(name, arguments)
 }
 
 func (b *binder) bindFunctionCall(s *scope, node *pg.FuncCall) (expr.Expr, error) {
@@ -325,6 +287,12 @@ func (b *binder) bindFunctionCall(s *scope, node *pg.FuncCall) (expr.Expr, error
 		return b.bindWindowCall(s, node, name)
 	case window.IsFunction(name):
 		return nil, sqlerror.Newf(pgerrcode.WrongObjectType, "window function %s requires an OVER clause", name)
+	case findRecordFunction(node) != nil:
+		targets, err := b.bindSelectListRecord(s, node, true)
+		if err != nil {
+			return nil, err
+		}
+		return targets[0].value, nil
 	case node.FuncVariadic:
 		return nil, sqlerror.NewUnsupported("VARIADIC")
 	case isArrayExpansion(node):

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -116,6 +117,8 @@ func (b *binder) bindTable(node *pg.RangeVar) (*logical.Table, error) {
 	switch entry.GetKind() {
 	case catalog.KindView:
 		return nil, newUnsupportedError(node.Location, "a write to a view")
+	case catalog.KindMaterializedView:
+		return nil, entry.(*catalog.Table).CheckNotMaterialized("change")
 	case catalog.KindSequence:
 		return nil, catalog.KindTable.NewWrongKindError(node.Relname)
 	}
@@ -183,6 +186,7 @@ func (b *binder) bindJoin(s *scope, node *pg.JoinExpr) ([]*source, error) {
 	if err != nil {
 		return nil, err
 	}
+	b.recorder.recordJoin(node, joined, sources)
 	if inner != s.block {
 		b.addOuterJoin(s, inner, sources)
 	}
@@ -256,7 +260,21 @@ func mergeJoinColumns(node *pg.JoinExpr, inner *logical.Query, leftSources, righ
 		}
 		merged = append(merged, target{name: name, value: values[0]})
 	}
-	return &source{columns: slices.Concat(merged, left, right)}, nil
+	joined := &source{columns: slices.Concat(merged, left, right)}
+	for _, item := range listUnqualified(slices.Concat(leftSources, rightSources)) {
+		joined.systemRelationNames = append(joined.systemRelationNames, item.systemRelationNames...)
+	}
+	if node.IsNatural && (omitsAnyColumn(leftSources, right) || omitsAnyColumn(rightSources, left)) {
+		return nil, newUnsupportedError(noLocation, "NATURAL JOIN on a system column that Ordex lacks")
+	}
+	return joined, nil
+}
+
+// omitsAnyColumn reports whether PostgreSQL has, in one of sources, a further column with the name of one of columns.
+func omitsAnyColumn(sources []*source, columns []target) bool {
+	return slices.ContainsFunc(columns, func(column target) bool {
+		return slices.ContainsFunc(sources, func(item *source) bool { return item.omitsColumn(column.name) })
+	})
 }
 
 // takeUsingColumn removes the column called name from the columns of one side of a join.
@@ -283,6 +301,14 @@ func (b *binder) bindFunctionTable(s *scope, node *pg.RangeFunction) (*source, e
 		parts := element.GetList().Items
 		if len(node.Coldeflist) > 0 || parts[1].GetList() != nil {
 			return nil, newUnsupportedError(getLocation(parts[0]), "a column definition list")
+		}
+		if call := parts[0].GetFuncCall(); findRecordFunction(call) != nil {
+			fields, err := b.bindRecordFunction(s.withClause("functions in FROM"), call, functions, false)
+			if err != nil {
+				return nil, err
+			}
+			item.name, item.columns = cmp.Or(item.name, getLastString(call.Funcname)), append(item.columns, fields...)
+			continue
 		}
 		columns, err := b.bindTableFunction(s.withClause("functions in FROM"), parts[0], functions)
 		if err != nil {

@@ -66,6 +66,8 @@ func (b *binder) uniteSources(s *scope, sources []*source, branches []logical.Br
 	var united []*source
 	for _, item := range sources {
 		result := &source{name: item.name, schemaName: item.schemaName, needsQualifier: item.needsQualifier, isNullable: true, isFullyJoined: true}
+		result.relations = item.relations
+		result.systemRelationNames = item.systemRelationNames
 		for _, column := range item.columns {
 			result.columns = append(result.columns, target{name: column.name, value: columns[0]})
 			columns = columns[1:]

@@ -17,12 +17,12 @@ func TestIndexDoesNotStoreHostZone(t *testing.T) {
 	for _, text := range []string{"at AT TIME ZONE 'LocalTime'", "date_trunc('day', at, 'posix/localtime'::text)", "timezone(coalesce(zone, 'localtime'), at)"} {
 		node, err := parser.ParseExpression(text)
 		require.NoError(t, err)
-		defined, err := DefineIndexExpression(&expr.Context{}, node, table, false, false, &expr.StoredTotals{})
+		defined, err := Definer{Context: &expr.Context{}}.DefineIndexExpression(node, table, false, &expr.StoredTotals{})
 		if zoneName := datetime.FindHostZoneEquivalent(); zoneName == "" {
 			require.ErrorContains(t, err, "an index cannot use time zone")
 		} else {
 			require.NoError(t, err)
-			require.Contains(t, defined.Text, "'"+zoneName+"'")
+			require.Contains(t, table.FormatExpression(defined.Definition), "'"+zoneName+"'")
 		}
 	}
 }
@@ -32,7 +32,7 @@ func TestIndexRefusesComputedHostZone(t *testing.T) {
 	for _, text := range []string{"(visited_at AT TIME ZONE zone)::date", "date_trunc('day', visited_at, zone)"} {
 		node, err := parser.ParseExpression(text)
 		require.NoError(t, err)
-		defined, err := DefineIndexExpression(&expr.Context{}, node, table, false, false, &expr.StoredTotals{})
+		defined, err := Definer{Context: &expr.Context{}}.DefineIndexExpression(node, table, false, &expr.StoredTotals{})
 		require.NoError(t, err)
 		key, err := defined.Tree.Build(table.ListColumnTypes())
 		require.NoError(t, err)

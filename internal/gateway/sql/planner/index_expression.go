@@ -14,13 +14,10 @@ import (
 )
 
 // bindIndexExpression binds the predicate or a key of an index on table. Slot i is the table's column i.
-func bindIndexExpression(node *pg.Node, table *catalog.Table, isPredicate, isLegacy bool) (value expr.Expr, isRevised bool, err error) {
-	isRevised, err = defineWithRules(node, isLegacy, func(isLegacy bool) (err error) {
-		b, s := newTableBinder(table)
-		value, err = b.setLegacy(isLegacy).bindIndexExpression(s, node, isPredicate)
-		return err
-	})
-	return value, isRevised, err
+func bindIndexExpression(node *pg.Node, table *catalog.Table, isPredicate bool, variant expr.Variant) (expr.Expr, error) {
+	b, s := newTableBinder(table)
+	b.variant = variant
+	return b.bindIndexExpression(s, node, isPredicate)
 }
 
 func (b *binder) bindIndexExpression(s *scope, node *pg.Node, isPredicate bool) (expr.Expr, error) {
@@ -42,20 +39,24 @@ func newTableBinder(table *catalog.Table) (*binder, *scope) {
 	return b, s
 }
 
-// DefineIndexExpression returns the stored form of the predicate or a key of an index on table. A literal that
-// depends on the session gets the value that it has in ctx. All expressions of an index share totals.
-func DefineIndexExpression(ctx *expr.Context, node *pg.Node, table *catalog.Table, isPredicate, isLegacy bool, totals *expr.StoredTotals) (*catalog.IndexExpression, error) {
+// DefineIndexExpression returns the stored form of the predicate or a key of an index on table. All expressions of an index
+// share totals.
+func (d Definer) DefineIndexExpression(node *pg.Node, table *catalog.Table, isPredicate bool, totals *expr.StoredTotals) (*catalog.IndexExpression, error) {
 	node, err := replaceHostZone(node)
 	if err != nil {
 		return nil, err
 	}
-	node, err = resolveTableLiterals(ctx, node, table, expr.DependsOnSession, func(b *binder, s *scope, node *pg.Node) (expr.Expr, error) {
-		return b.bindIndexExpression(s, node, isPredicate)
+	d.resolvesAllTimes = true
+	definition, err := d.defineExpression(node, table, func(b *binder, s *scope, root *pg.Node) (expr.Expr, error) {
+		return b.bindIndexExpression(s, root, isPredicate)
 	})
+	if err == nil {
+		node, err = parser.ParseExpression(table.ExpandExpression(definition))
+	}
 	if err != nil {
 		return nil, err
 	}
-	value, isRevised, err := bindIndexExpression(node, table, isPredicate, isLegacy)
+	value, err := bindIndexExpression(node, table, isPredicate, definition.Variant)
 	if err != nil {
 		return nil, err
 	}
@@ -65,16 +66,14 @@ func DefineIndexExpression(ctx *expr.Context, node *pg.Node, table *catalog.Tabl
 	if err := totals.Add(value); err != nil {
 		return nil, err
 	}
-	if isRevised {
+	// The rows of release 0.2 may name the zone localtime.
+	if d.Origin == OriginLegacy && expr.MayUseHostZone(value) {
+		definition.Variant = expr.LegacyVariant
+	} else {
 		value = expr.RefuseHostZone(value)
 	}
-	result := &catalog.IndexExpression{IsRevised: isRevised}
-	result.Tree, err = expr.Store(value, table.ListColumnTypes())
-	if err != nil {
-		return nil, err
-	}
-	result.Text, err = parser.FormatExpression(node)
-	return result, err
+	tree, err := expr.Store(value, table.ListColumnTypes())
+	return &catalog.IndexExpression{Definition: definition, Tree: tree}, err
 }
 
 // readsEnumLabels reports whether node calls a function that is bound to a constant, but changes with ALTER TYPE.

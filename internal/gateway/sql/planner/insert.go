@@ -29,7 +29,7 @@ type insertBinder struct {
 }
 
 func (b *binder) bindInsert(node *pg.InsertStmt, statement *Statement) (*logical.Query, error) {
-	s, err := b.newStatementScope(nil, node.WithClause)
+	s, err := b.newStatementScope(b.parts.outer, node.WithClause)
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +116,7 @@ func (i *insertBinder) checkValueCount(count int, getValueLocation func(index in
 func (i *insertBinder) acceptsValue(position int) (bool, error) {
 	column := &i.table.Columns[position]
 	switch {
-	case column.Identity == catalog.IdentityNone:
+	case column.Identity == catalog.IdentityNone || column.SequenceObject.IsSerial:
 		return true, nil
 	case i.node.Override == pg.OverridingKind_OVERRIDING_USER_VALUE:
 		return false, nil

@@ -55,8 +55,8 @@ func (b *binder) bindJSONConstructor(s *scope, suffix string, values []*pg.JsonV
 	if err != nil {
 		return nil, err
 	}
-	if output == nil && !b.hasLegacySyntax && slices.ContainsFunc(operands, func(operand expr.Expr) bool { return operand.Type() == types.JSONB }) {
-		result, b.usesRevisedSyntax = types.JSONB, true
+	if output == nil && slices.ContainsFunc(operands, func(operand expr.Expr) bool { return operand.Type() == types.JSONB }) {
+		result = types.JSONB
 	}
-	return expr.NewFunction(result.String()+suffix, convertIdentifiersToNames(operands))
+	return expr.NewFunction(result.String()+suffix, operands)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"ordex.invalid/ordex.git/internal/data/expr"
@@ -19,7 +20,6 @@ type keySyntax struct {
 	// hasMergeableKey reports that a group key is a cast or a condition, which an enclosing expression could absorb.
 	hasMergeableKey bool
 	repeatedKeys    []*repeatedKey
-	spellings       spellings
 }
 
 // repeatedKey has a subquery or a volatile call, and occurs several times. It is bound once.
@@ -28,13 +28,14 @@ type repeatedKey struct {
 	// first is the occurrence that value was bound from. Both are nil until then.
 	first *pg.Node
 	value expr.Expr
+	// isBeingBound hides the key while one of its possible occurrences is bound.
+	isBeingBound bool
 }
 
 // repetition is an occurrence of a repeatedKey that was not bound, and the one that was.
 type repetition struct{ node, original *pg.Node }
 
-func analyzeKeySyntax(node *pg.SelectStmt, known spellings) (result keySyntax) {
-	result.spellings = known
+func analyzeKeySyntax(node *pg.SelectStmt) (result keySyntax) {
 	var keys []*pg.Node
 	for _, element := range node.GroupClause {
 		result.hasGroupingSets = result.hasGroupingSets || element.GetGroupingSet() != nil
@@ -47,9 +48,7 @@ func analyzeKeySyntax(node *pg.SelectStmt, known spellings) (result keySyntax) {
 	}
 	clauses := slices.Concat(node.TargetList, node.GroupClause, node.DistinctClause, node.SortClause, []*pg.Node{node.HavingClause})
 	for _, key := range keys {
-		isRepetition := func(other *pg.Node) bool {
-			return other != key && known.areEqualMessages(other.ProtoReflect(), key.ProtoReflect())
-		}
+		isRepetition := func(other *pg.Node) bool { return other != key && areEqualWithoutQualifiers(other, key) }
 		if containsNode(isSubqueryOrVolatile, key) && containsNode(isRepetition, clauses...) {
 			result.repeatedKeys = append(result.repeatedKeys, &repeatedKey{node: key})
 		}
@@ -103,24 +102,28 @@ func containsNode(matches func(*pg.Node) bool, roots ...*pg.Node) (isFound bool)
 	return isFound
 }
 
-// areEqualMessages compares two syntax trees apart from their locations and the known redundant qualifiers.
-func (known spellings) areEqualMessages(left, right protoreflect.Message) bool {
-	if first, isReference := left.Interface().(*pg.ColumnRef); isReference && known.areSameColumn(first, right.Interface().(*pg.ColumnRef)) {
-		return true
+// areEqualMessages compares two syntax trees apart from their locations. haveSameTarget compares the qualifiers of names.
+func areEqualMessages(left, right protoreflect.Message, haveSameTarget func(first, second proto.Message) bool) bool {
+	if _, name := splitQualifier(left.Interface()); name != "" {
+		_, otherName := splitQualifier(right.Interface())
+		isSame := name == otherName && haveSameTarget(left.Interface(), right.Interface())
+		if _, isRelation := left.Interface().(*pg.RangeVar); !isSame || !isRelation {
+			return isSame
+		}
 	}
 	areEqual := true
 	compareField := func(field protoreflect.FieldDescriptor, _ protoreflect.Value) bool {
 		first, second := left.Get(field), right.Get(field)
 		switch {
-		case field.Name() == "location":
+		case field.Name() == "location" || field.FullName() == "pg_query.RangeVar.schemaname":
 		case field.Message() == nil:
 			areEqual = first.Equal(second)
 		case !field.IsList():
-			areEqual = left.Has(field) && right.Has(field) && known.areEqualMessages(first.Message(), second.Message())
+			areEqual = left.Has(field) && right.Has(field) && areEqualMessages(first.Message(), second.Message(), haveSameTarget)
 		default:
 			areEqual = first.List().Len() == second.List().Len()
 			for i := 0; areEqual && i < first.List().Len(); i++ {
-				areEqual = known.areEqualMessages(first.List().Get(i).Message(), second.List().Get(i).Message())
+				areEqual = areEqualMessages(first.List().Get(i).Message(), second.List().Get(i).Message(), haveSameTarget)
 			}
 		}
 		return areEqual
@@ -132,40 +135,44 @@ func (known spellings) areEqualMessages(left, right protoreflect.Message) bool {
 	return areEqual
 }
 
-// findRepeatedKey returns nil unless node is an occurrence of a repeated key, outside the arguments of aggregates.
+// findRepeatedKey returns the first repeated key of which node may be an occurrence, outside the arguments of aggregates, or nil.
 func (s *scope) findRepeatedKey(node *pg.Node) *repeatedKey {
 	for _, key := range s.repeatedKeys {
-		// An occurrence that is being bound has no value yet.
-		if s.matchesKeys && s.block == s.query && s.spellings.areEqualMessages(key.node.ProtoReflect(), node.ProtoReflect()) {
-			if key.first == node && key.value == nil {
-				return nil
-			}
+		if s.matchesKeys && s.block == s.query && !key.isBeingBound && areEqualWithoutQualifiers(key.node, node) {
 			return key
 		}
 	}
 	return nil
 }
 
-// bindRepeatedKey binds the first occurrence of key, and returns its value for each other.
+// bindRepeatedKey returns the value of key, which it binds once, or binds node if its qualifiers make it another expression.
 func (b *binder) bindRepeatedKey(s *scope, key *repeatedKey, node *pg.Node) (_ expr.Expr, err error) {
-	if key.value != nil {
-		b.repetitions = append(b.repetitions, repetition{node, key.first})
-		b.spellings.recordRepetition(node, key.first)
-		for node.GetTypeCast() != nil {
-			node = node.GetTypeCast().Arg
-		}
-		b.subqueryNames[node.GetSubLink()], _ = b.deriveColumnName(key.first)
-		b.operandCollation |= b.getCollation(key.value)
-		return key.value, nil
-	}
 	// The plan serves only the statements in which all occurrences have the same literals.
-	defer func(previous bool) { b.keepsLiterals = previous }(b.keepsLiterals)
-	b.keepsLiterals, key.first = true, node
-	// A key is evaluated for every row.
-	unguarded := *s
-	unguarded.buildGuard = nil
-	key.value, err = b.bindExpression(&unguarded, node)
-	return key.value, err
+	defer func(keepsLiterals bool) { b.keepsLiterals, key.isBeingBound = keepsLiterals, false }(b.keepsLiterals)
+	b.keepsLiterals, key.isBeingBound = true, true
+	siblingCollation := b.operandCollation
+	if key.value == nil {
+		b.beginRecordingQualifiers()
+		if key.first = key.node; b.qualifiers.areEqual(node, key.node) {
+			key.first = node
+		}
+		// A key is evaluated for every row.
+		unguarded := *s
+		unguarded.buildGuard = nil
+		if key.value, err = b.bindExpression(&unguarded, key.first); err != nil {
+			return nil, err
+		}
+	}
+	b.operandCollation = siblingCollation
+	if value, err := b.bindUnlessRepeated(s, node, key.first); value != nil || err != nil {
+		return value, err
+	}
+	for node.GetTypeCast() != nil {
+		node = node.GetTypeCast().Arg
+	}
+	b.subqueryNames[node.GetSubLink()], _ = b.deriveColumnName(key.first)
+	b.operandCollation |= b.getCollation(key.value)
+	return key.value, nil
 }
 
 // preserveKeyForm wraps a value that a comparison would strip or that a condition would flatten, if a group key may be such a value.

@@ -112,7 +112,8 @@ func (k *keyBinder) bindGroupKey(node *pg.Node) (*expr.Column, error) {
 	if err != nil {
 		return nil, err
 	}
-	slots := logical.GetInputSlots(k.scope.expandSlot(column))
+	slots := logical.GetInputSlots(column)
+	k.scope.addComputationInputs(&slots)
 	if slices.ContainsFunc(query.Aggregates, func(call plan.AggregateCall) bool { return slots.Has(call.Slot) }) ||
 		slices.ContainsFunc(k.scope.groupingCalls, func(call groupingCall) bool { return slots.Has(call.result.Slot) }) {
 		return nil, newError(getLocation(node), pgerrcode.GroupingError, "aggregate functions are not allowed in GROUP BY")
@@ -229,4 +230,23 @@ func (l *level) expandSlot(value expr.Expr) expr.Expr {
 		}
 	}
 	return value
+}
+
+// addComputationInputs adds to slots all those from which the level's definitions and expression subqueries compute them.
+func (l *level) addComputationInputs(slots *logical.SlotSet) {
+	for isComplete := len(l.query.Aggregates)+len(l.groupingCalls) == 0; !isComplete; {
+		var inputs logical.SlotSet
+		for _, definition := range l.query.Definitions {
+			if slots.Has(definition.Slot) {
+				inputs.AddExpression(definition.Value)
+			}
+		}
+		for _, relation := range l.query.Relations {
+			if read, written := relation.GetSlots(); written.Intersects(*slots) {
+				inputs.AddAll(read)
+			}
+		}
+		isComplete = slots.ContainsAll(inputs)
+		slots.AddAll(inputs)
+	}
 }

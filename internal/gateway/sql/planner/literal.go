@@ -196,8 +196,7 @@ func (b *binder) findList(items []*pg.Node) (int, parser.LiteralKind) {
 func (b *binder) bindListLiteral(s *scope, left expr.Expr, items []*pg.Node) expr.Expr {
 	index, kind := b.findList(items)
 	switch leftType := left.Type().Base(); {
-	case s.keepsLiterals || b.keepsLiterals || leftType == types.Unknown || leftType.IsArray || leftType == types.OID:
-	case b.getIdentifierType(left) != "":
+	case s.keepsLiterals || b.keepsLiterals || leftType == types.Unknown || leftType.IsArray || leftType.Kind == types.KindOID:
 	case kind == parser.IntegerListLiteral && (leftType.IsInteger() || leftType == types.Numeric):
 		return b.addLiteralParameter(LiteralParameter{LiteralIndex: index}, types.Int8.Array())
 	case kind == parser.StringListLiteral:

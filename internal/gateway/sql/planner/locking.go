@@ -67,7 +67,7 @@ func (b *binder) bindLockingClauses(s *scope, query *pg.SelectStmt, isOutermost 
 	var lockedSources []*source
 	for _, element := range query.LockingClause {
 		clause := element.GetLockingClause()
-		sources, err := listLockedSources(s, query, clause)
+		sources, err := b.listLockedSources(s, query, clause)
 		if err != nil {
 			return err
 		}
@@ -121,7 +121,7 @@ var lockNames = map[pg.LockClauseStrength]string{
 	pg.LockClauseStrength_LCS_FORUPDATE:      "FOR UPDATE",
 }
 
-func listLockedSources(s *scope, query *pg.SelectStmt, node *pg.LockingClause) (tables []*source, err error) {
+func (b *binder) listLockedSources(s *scope, query *pg.SelectStmt, node *pg.LockingClause) (tables []*source, err error) {
 	name := lockNames[node.Strength]
 	if s.query.IsGrouped || len(query.DistinctClause) > 0 || query.Op != pg.SetOperation_SETOP_NONE {
 		return nil, newError(noLocation, pgerrcode.FeatureNotSupported, "%s is not allowed with aggregates, GROUP BY, DISTINCT or UNION", name)
@@ -137,6 +137,7 @@ func listLockedSources(s *scope, query *pg.SelectStmt, node *pg.LockingClause) (
 			return nil, newError(relation.Location, pgerrcode.UndefinedTable, `relation "%s" in %s clause not found in FROM clause`, relation.Relname, name)
 		}
 		sources = append(sources, s.allSources[index])
+		b.recorder.recordLockedRelation(relation, s.allSources[index])
 	}
 	for _, item := range sources {
 		switch {

@@ -10,7 +10,6 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
-	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
 )
 
 // bindFields binds the fields of a row constructor, or any other expression as a single field.
@@ -47,10 +46,7 @@ func (b *binder) bindOperation(s *scope, node *pg.A_Expr) (expr.Expr, error) {
 		if b.operandCollation.isASCII() && strings.HasSuffix(name, "~~*") {
 			return nil, sqlerror.NewUnsupported(`ILIKE with ANY or ALL under collation "C"`)
 		}
-		if operands[0], err = b.convertForLiteral(operands[0], operands[1]); err != nil {
-			return nil, err
-		}
-		return b.legacyRules.NewQuantified(name, node.Kind == pg.A_Expr_Kind_AEXPR_OP_ALL, operands[0], operands[1])
+		return b.variant.NewQuantified(name, node.Kind == pg.A_Expr_Kind_AEXPR_OP_ALL, operands[0], operands[1])
 	}
 	left, err := b.bindFields(s, node.Lexpr)
 	if err != nil {
@@ -66,30 +62,11 @@ func (b *binder) bindOperation(s *scope, node *pg.A_Expr) (expr.Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	if (name == "=" || name == "<>") && len(left)+len(right) == 2 && left[0] != nil {
-		if right, err = b.convertForEquality(left[0], right, node.Rexpr); err == nil {
-			left, err = b.convertForEquality(right[0], left, node.Lexpr)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
 	if node.Kind == pg.A_Expr_Kind_AEXPR_DISTINCT || node.Kind == pg.A_Expr_Kind_AEXPR_NOT_DISTINCT {
 		return b.newDistinctTest(left, right, node.Kind == pg.A_Expr_Kind_AEXPR_NOT_DISTINCT)
 	}
 	if call, err := b.newCollatedCall(name, left[0], right[0]); len(left)+len(right) == 2 && (call != nil || err != nil) {
 		return call, err
-	}
-	if name == "||" {
-		left[0], right[0] = pgcatalog.ConvertToName(left[0]), pgcatalog.ConvertToName(right[0])
-	} else if left[0] != nil {
-		if left[0], err = b.convertForLiteral(left[0], right[0]); err == nil {
-			right[0], err = b.convertForLiteral(right[0], left[0])
-		}
-		if err != nil {
-			return nil, err
-		}
-		left[0], right[0] = pgcatalog.ConvertForComparison(left[0], right[0]), pgcatalog.ConvertForComparison(right[0], left[0])
 	}
 	return b.newOperation(name, left, right)
 }
@@ -170,7 +147,7 @@ func (b *binder) newOperation(name string, left, right []expr.Expr) (expr.Expr, 
 		return nil, err
 	}
 	if len(left) == 1 {
-		return b.legacyRules.NewOperator(name, left[0], right[0])
+		return b.variant.NewOperator(name, left[0], right[0])
 	}
 	operator, ok := expr.ParseCompareOperator(name)
 	if !ok {
@@ -213,9 +190,6 @@ func (b *binder) bindInList(s *scope, node *pg.A_Expr, operator string) (expr.Ex
 			return expr.NewQuantified(operator, isNegated, left[0], array)
 		}
 		values, err := b.bindExpressions(s, items)
-		if err == nil {
-			values, err = b.convertForEquality(left[0], values, items...)
-		}
 		if err != nil {
 			return nil, err
 		}

@@ -7,6 +7,7 @@ package planner
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -27,28 +28,35 @@ type Options struct {
 	optimizer.Options
 	// ParameterTypes has the types that the client declared. An unknown or missing type is inferred.
 	ParameterTypes []types.Type
+	// VariableNames has the qualified name of each parameter that is a PL/pgSQL variable. Unless it is nil, the rows go to such
+	// variables too, and keep the types that a client would receive as text.
+	VariableNames [][]string
 	// Literals, if set, are the literals of the query string Text, which has no parameters. The plan
 	// reads as parameters those whose values do not affect it.
 	Literals []parser.Literal
 	Text     string
 	// Memory pays for the plan while it grows. It may be nil. Any reservation, also of 0 bytes, fails once the statement is canceled.
 	Memory expr.Memory
-	// IsLegacy binds the statement as cluster version 2 does.
-	IsLegacy bool
-	// HasLegacySyntax gives only the types and names of that version.
-	HasLegacySyntax bool
 }
 
-// Build plans a statement for which parser.IsPlannable is true.
+// Build plans a statement for which parser.IsPlannable is true, or the query of a REFRESH.
 func Build(schema *catalog.Catalog, node *pg.Node, options Options) (*Statement, error) {
-	b, statement, query, err := bindWithRules(schema, node, options)
+	b := newBinder(schema, options)
+	if slices.ContainsFunc(options.ParameterTypes, types.Type.HasIdentifier) {
+		b.systemObjects = pgcatalog.GetObjects(schema)
+	}
+	if err := b.bindParts(node); err != nil {
+		return nil, err
+	}
+	primary, err := b.bindPart(node)
+	if err == nil && len(b.parts.bound) > 0 {
+		err = b.orderParts(primary)
+	}
 	if err != nil {
 		return nil, err
 	}
-	statement.Locks, statement.Accesses = b.locks, b.accesses
-	if statement.Mutation != nil {
-		statement.Accesses = append(statement.Accesses, listWriteAccesses(node, statement)...)
-	}
+	statement := primary.Statement
+	statement.Accesses, statement.UnpopulatedViewError = b.accesses, b.unpopulatedViewError
 	for i, parameterType := range b.parameters.Types {
 		if parameterType == types.Unknown {
 			return nil, sqlerror.Newf(pgerrcode.IndeterminateDatatype, "could not determine data type of parameter $%d", i+1)
@@ -65,26 +73,48 @@ func Build(schema *catalog.Catalog, node *pg.Node, options Options) (*Statement,
 		options.ReserveTotal = func(searchBytes int) error { return options.Memory.ReserveTotal(3*b.estimateBytes() + searchBytes) }
 		options.CheckCancellation = b.checkCancellation
 	}
-	statement.Result, err = optimizer.Optimize(query, &b.slots, b.output, options.Options)
+	var probes []optimizer.Probe
+	dependsOnStatistics, stepCount := false, 0
+	for _, part := range append(b.parts.bound, primary) {
+		if err := b.optimizePart(part, options.Options); err != nil {
+			return nil, err
+		}
+		probes, dependsOnStatistics = append(probes, part.Probes...), dependsOnStatistics || part.DependsOnStatistics
+		stepCount += plan.CountSteps(part.Plan.Steps)
+	}
+	statement.Probes, statement.DependsOnStatistics = probes, dependsOnStatistics
+	if b.systemObjects != nil {
+		statement.SystemObjects, statement.CatalogBytes = b.systemObjects, b.systemObjects.GetSizeBytes()
+	}
+	statement.SizeBytes = b.estimateBytes() + stepBytes*stepCount
+	return statement, nil
+}
+
+func (b *binder) optimizePart(part *boundPart, options optimizer.Options) (err error) {
+	hasSeveralRelations := len(part.query.Relations) > 1 || len(b.parts.bound) > 0
+	part.Result, err = optimizer.Optimize(part.query, &b.slots, part.output, options)
 	if err == nil {
 		// The search skips an alternative that fails, so a canceled one can end with a poor plan, which must not be cached.
 		err = cmp.Or(b.checkCancellation(), b.checkComplexity())
 	}
 	if err != nil {
-		return nil, err
+		return err
+	}
+	if mutation := part.Mutation; mutation != nil && mutation.Escrow != nil && (hasSeveralRelations || !part.ReadsOnlyRowOf(mutation.Table, true)) {
+		mutation.Escrow.IneligibilityReason = "the statement is not limited to one row by its primary key"
 	}
 	if b.systemObjects != nil {
-		statement.Plan.Steps = pgcatalog.RestrictScans(statement.Plan.Steps)
-		statement.CatalogBytes = b.systemObjects.GetSizeBytes()
+		part.Plan.Steps = pgcatalog.RestrictScans(part.Plan.Steps)
 	}
-	statement.SizeBytes = b.estimateBytes() + stepBytes*plan.CountSteps(statement.Plan.Steps)
-	return statement, nil
+	return nil
 }
 
 func (b *binder) bindStatement(node *pg.Node, statement *Statement) (*logical.Query, error) {
 	switch node := node.GetNode().(type) {
 	case *pg.Node_SelectStmt:
 		return b.bindTopSelect(node.SelectStmt, statement)
+	case *pg.Node_RefreshMatViewStmt:
+		return b.bindRefresh(node.RefreshMatViewStmt, statement)
 	case *pg.Node_InsertStmt:
 		statement.Kind = Insert
 		return b.bindInsert(node.InsertStmt, statement)
@@ -99,7 +129,6 @@ func (b *binder) bindStatement(node *pg.Node, statement *Statement) (*logical.Qu
 }
 
 func (b *binder) bindDefault(node *pg.Node, columnName string, columnType types.Type) (expr.Expr, error) {
-	b.columnTypes = []types.Type{columnType}
 	value, err := b.bindExpression(newScope(nil).withClause(defaultClause), node)
 	if err != nil {
 		return nil, err
@@ -114,14 +143,19 @@ func BindColumnDefault(table *catalog.Table, position int) (expr.Expr, error) {
 	switch {
 	case column.Identity != catalog.IdentityNone:
 		return &nextValue{table: table, position: position}, nil
-	case column.Default == "":
+	case column.Default.IsZero():
 		return expr.NewConstant(types.Null, column.Type), nil
 	}
 	return BindStoredDefault(column)
 }
 
-// BindCheck binds a CHECK expression of table. Slot i is the table's column i.
-func BindCheck(node *pg.Node, table *catalog.Table, isLegacy bool) (expr.Expr, error) {
-	b, s := newTableBinder(table)
-	return b.setLegacy(isLegacy).bindCondition(s.withClause(checkClause), node, "CHECK")
+// BindArgument binds an argument of EXECUTE or CALL.
+func BindArgument(node *pg.Node, name string, parameterType types.Type) (expr.Expr, error) {
+	b := newBinder(nil, Options{})
+	b.columnTypes = []types.Type{parameterType}
+	return b.bindDefault(node, name, parameterType)
+}
+
+func (b *binder) bindCheck(s *scope, node *pg.Node) (expr.Expr, error) {
+	return b.bindCondition(s.withClause(checkClause), node, "CHECK")
 }

@@ -102,17 +102,7 @@ func (b *binder) bindRecursiveTerm(s *scope, common *commonTable, previous expr.
 	common.workingTable = getNewRows(previous)
 	term, err := b.bindSelect(s, common.definition.Rarg)
 	common.mayBeRecursive, common.workingTable = common.workingTable == nil, nil
-	if err != nil || !common.mayBeRecursive {
-		return term, err
-	}
-	// As in any union, a column whose arrays have different lower bounds starts at 1. The term must read it so too.
-	for i, item := range term.targets[:min(len(term.targets), len(common.columns))] {
-		if initial := &common.columns[i]; initial.value.Type().StartsAtZero && initial.value.Type() != item.value.Type() {
-			initial.value = expr.SetStartsAtZero(initial.value, false)
-			return b.bindRecursiveTerm(s, common, previous)
-		}
-	}
-	return term, nil
+	return term, err
 }
 
 // mayDropRows reports whether query, a part of a recursive term, can be empty although the working table is not.
@@ -149,7 +139,7 @@ func (b *binder) iterateBranches(common *commonTable, branches []logical.Branch,
 		}
 	}
 	query := &logical.Query{Relations: []*logical.Relation{{Query: union}}, IsGrouped: true}
-	rows, err := b.addPackedRows(query, "iteration", fields, nil)
+	rows, err := b.addPackedRows(query, "iteration", fields, plan.AggregateCall{})
 	if err != nil {
 		return err
 	}

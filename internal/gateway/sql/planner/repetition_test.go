@@ -24,26 +24,6 @@ func findStep(steps []plan.Step, matches func(plan.Step) bool) plan.Step {
 	return nil
 }
 
-func TestGroupsHaveAStableOrderIfItDecidesTheRowsOfAPass(t *testing.T) {
-	const groups = "SELECT i / 2 AS pair, i + 0 AS id, sum(i) AS total FROM generate_series(1, 1000000) i GROUP BY 1, 2"
-	for text, expected := range map[string]bool{
-		groups + " ORDER BY total":                                     false,
-		groups + " LIMIT 100000":                                       false,
-		"SELECT * FROM (" + groups + " LIMIT 100000) g ORDER BY total": true,
-		"SELECT * FROM (SELECT DISTINCT ON (pair) * FROM (" + groups + ") g) d ORDER BY total": true,
-		"SELECT pair, string_agg(id::text, ',') FROM (" + groups + ") g GROUP BY 1 ORDER BY 2": true,
-		"SELECT row_number() OVER (PARTITION BY pair) AS n FROM (" + groups + ") g ORDER BY n": true,
-	} {
-		statement, err := buildStatement(loadCatalog(t), text)
-		require.NoError(t, err, text)
-		first := findStep(statement.Plan.Steps, func(step plan.Step) bool {
-			_, isAggregate := step.(*plan.Aggregate)
-			return isAggregate
-		})
-		assert.Equal(t, expected, first.(*plan.Aggregate).HasStableOrder, text)
-	}
-}
-
 func TestOnlyARepeatableHashTableMayBeRebuilt(t *testing.T) {
 	for sample, expected := range map[string]bool{
 		"SELECT customer_id AS id FROM orders GROUP BY 1 HAVING count(*) > 1": true,

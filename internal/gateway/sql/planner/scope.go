@@ -81,8 +81,8 @@ type source struct {
 	columns []target
 	// rowColumns has the current columns of a table or a view, which make up its whole row under any aliases.
 	rowColumns []target
-	// relation names that table or view.
-	relation *pg.RangeVar
+	// relations names that table or view or, for a join, those in it.
+	relations []*pg.RangeVar
 	// needsQualifier hides the columns behind those of a join that the item is part of.
 	needsQualifier bool
 	table          *logical.Table
@@ -92,8 +92,8 @@ type source struct {
 	isNullable                bool
 	isFunction, isFullyJoined bool
 	isSystemRelation          bool
-	// systemRelationName is the name, without an alias, of a relation of pg_catalog or information_schema.
-	systemRelationName string
+	// systemRelationNames has the names, without aliases, of the relations of pg_catalog or information_schema that the item reads or joins.
+	systemRelationNames []string
 	// isWrittenRow marks the row that a statement writes to a table.
 	isWrittenRow bool
 	// outerJoin is the innermost inner side of an outer join that contains the item, or nil.
@@ -171,6 +171,10 @@ func findColumn(sources []*source, name string, location int32) (expr.Expr, erro
 			found = column.value
 		}
 	}
+	// A column that Ordex lacks still hides anything else of that name, such as the column of an outer query.
+	if found == nil && slices.ContainsFunc(sources, func(item *source) bool { return item.hasSystemColumn(name) }) {
+		return nil, newUnsupportedError(location, "the system column "+name)
+	}
 	return found, nil
 }
 
@@ -213,18 +217,19 @@ func (b *binder) bindColumnReference(s *scope, node *pg.ColumnRef) (expr.Expr, e
 		return nil, newUnsupportedError(node.Location, "a whole-row reference")
 	}
 	names := listStrings(node.Fields)
+	if variable, err := b.bindVariable(s, names, node.Location); variable != nil || err != nil {
+		return variable, err
+	}
 	value, err := s.resolveColumn(names, node.Location)
 	if err != nil {
 		return nil, err
 	}
 	if value != nil {
-		b.spellings.recordReference(s, node, value)
+		b.qualifiers.recordColumn(s, node, value)
+		b.recorder.recordQualifier(s, node)
 		return b.markLocation(value, node.Location), nil
 	}
 	if len(names) > 1 {
-		if item, _ := s.findSource(names[:len(names)-1], node.Location); item != nil && item.hasSystemColumn(names[len(names)-1]) {
-			return nil, newUnsupportedError(node.Location, "the system column "+names[len(names)-1])
-		}
 		return nil, newError(node.Location, pgerrcode.UndefinedColumn, "column %s does not exist", strings.Join(names[len(names)-2:], "."))
 	}
 	if item, err := s.findSource(names, node.Location); err == nil {
@@ -233,18 +238,16 @@ func (b *binder) bindColumnReference(s *scope, node *pg.ColumnRef) (expr.Expr, e
 		}
 		return nil, newUnsupportedError(node.Location, "a whole-row reference")
 	}
-	for ; s != nil; s = s.parent {
-		if slices.ContainsFunc(s.sources, func(item *source) bool { return item.hasSystemColumn(names[0]) }) {
-			return nil, newUnsupportedError(node.Location, "the system column "+names[0])
-		}
-	}
 	return nil, newError(node.Location, pgerrcode.UndefinedColumn, `column "%s" does not exist`, names[0])
 }
 
 // hasSystemColumn reports whether PostgreSQL would find such a column with the name in s.
 func (s *source) hasSystemColumn(name string) bool {
-	return (s.isSystemRelation || s.table != nil || s.isWrittenRow) && catalog.IsSystemColumnName(name) ||
-		pgcatalog.IsOmittedColumn(s.systemRelationName, name)
+	return (s.isSystemRelation || s.table != nil || s.isWrittenRow) && catalog.IsSystemColumnName(name) || s.omitsColumn(name)
+}
+
+func (s *source) omitsColumn(name string) bool {
+	return slices.ContainsFunc(s.systemRelationNames, func(relationName string) bool { return pgcatalog.IsOmittedColumn(relationName, name) })
 }
 
 func (s *scope) resolveColumn(names []string, location int32) (expr.Expr, error) {
@@ -287,7 +290,7 @@ func (b *binder) expandStar(s *scope, node *pg.ColumnRef) ([]target, error) {
 	} else if len(sources) == 0 {
 		return nil, newError(node.Location, pgerrcode.SyntaxError, "SELECT * with no tables specified is not valid")
 	}
-	b.stored.recordStar(s, node, sources)
+	b.recorder.recordStar(s, node, sources)
 	var targets []target
 	for _, item := range sources {
 		for _, column := range item.columns {
@@ -303,8 +306,7 @@ func (b *binder) expandStar(s *scope, node *pg.ColumnRef) ([]target, error) {
 // assignSlot returns value as a slot that the level of s writes. A slot from elsewhere is copied,
 // so that an outer join around the level sets the result to NULL.
 func (b *binder) assignSlot(s *scope, name string, value expr.Expr) (*expr.Column, error) {
-	if column, ok := value.(*expr.Column); ok && s.ownSlots.Has(column.Slot) && b.getCollation(value).isASCII() == b.asciiSlots.Has(column.Slot) &&
-		!b.identifierNames.isText[value] {
+	if column, ok := value.(*expr.Column); ok && s.ownSlots.Has(column.Slot) && b.getCollation(value).isASCII() == b.asciiSlots.Has(column.Slot) {
 		return column, nil
 	}
 	original := value

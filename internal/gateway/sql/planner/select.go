@@ -10,7 +10,6 @@ import (
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
-	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
 
@@ -25,14 +24,14 @@ type boundSelect struct {
 }
 
 func (b *binder) bindTopSelect(node *pg.SelectStmt, statement *Statement) (*logical.Query, error) {
-	result, err := b.bindSelectClauses(nil, node)
+	result, err := b.bindSelectClauses(b.parts.outer, node)
 	if err == nil {
 		err = b.resolveTargets(result.scope, result.targets)
 	}
 	if err != nil {
 		return nil, err
 	}
-	b.setResult(statement, result.targets)
+	b.setResult(result.scope, statement, result.targets)
 	return result.query, b.bindLockingClauses(result.scope, node, true)
 }
 
@@ -83,11 +82,12 @@ func (b *binder) bindSelectClauses(parent *scope, node *pg.SelectStmt) (*boundSe
 	case node.LimitOption == pg.LimitOption_LIMIT_OPTION_WITH_TIES:
 		return nil, newUnsupportedError(noLocation, "FETCH FIRST ... WITH TIES")
 	}
+	node = nestAggregatedArgument(node)
 	s, err := b.newStatementScope(parent, node.WithClause)
 	if err != nil {
 		return nil, err
 	}
-	s.windowDefinitions, s.keySyntax = node.WindowClause, analyzeKeySyntax(node, b.spellings)
+	s.windowDefinitions, s.keySyntax = node.WindowClause, analyzeKeySyntax(node)
 	result := &boundSelect{scope: s}
 	switch {
 	case node.Op != pg.SetOperation_SETOP_NONE:
@@ -232,11 +232,19 @@ func (b *binder) bindTargets(s *scope, nodes []*pg.Node) ([]target, error) {
 			targets = append(targets, expanded...)
 			continue
 		}
+		if call := findExpandedRecord(item.Val); call != nil {
+			fields, err := b.bindSelectListRecord(s, call, false)
+			if err != nil {
+				return nil, err
+			}
+			targets = append(targets, fields...)
+			continue
+		}
 		value, err := b.bindExpression(s, item.Val)
 		if err != nil {
 			return nil, err
 		}
-		targets = append(targets, target{name: b.getTargetName(item), value: pgcatalog.ConvertToName(value), location: item.Location})
+		targets = append(targets, target{name: b.getTargetName(item), value: value, location: item.Location})
 	}
 	if len(targets) > maxTargetCount {
 		return nil, newError(noLocation, pgerrcode.TooManyColumns, "target lists can have at most %d entries", maxTargetCount)

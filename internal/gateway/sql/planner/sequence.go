@@ -8,7 +8,6 @@ import (
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
-	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
 )
 
@@ -22,8 +21,6 @@ type SequenceSource interface {
 type SequenceFunctions interface {
 	// CallSequenceFunction evaluates nextval, setval, currval or lastval. arguments are those after the sequence.
 	CallSequenceFunction(name string, sequenceID uint32, arguments []types.Datum) (int64, error)
-	// CheckSchemaUsage fails unless the user may name the entry with the ID.
-	CheckSchemaUsage(id uint32) error
 }
 
 func isSequenceFunction(name string, argumentCount int) bool {
@@ -38,11 +35,10 @@ func isSequenceFunction(name string, argumentCount int) bool {
 
 func (b *binder) bindSequenceCall(s *scope, name string, nodes []*pg.Node) (expr.Expr, error) {
 	operands := make([]expr.Expr, len(nodes))
-	isNamed := false
 	for i, node := range nodes {
 		var err error
 		if i == 0 {
-			operands[i], isNamed, err = b.bindSequenceName(s, node)
+			operands[i], err = b.bindSequenceName(s, node)
 		} else {
 			operands[i], err = b.bindExpression(s, node)
 		}
@@ -56,38 +52,27 @@ func (b *binder) bindSequenceCall(s *scope, name string, nodes []*pg.Node) (expr
 		if len(values) > 0 {
 			sequenceID, values = pgcatalog.ConvertOIDToID(values[0].Int()), values[1:]
 		}
-		if isNamed {
-			if err := ctx.Session.(SequenceFunctions).CheckSchemaUsage(sequenceID); err != nil {
-				return types.Null, err
-			}
-		}
 		value, err := ctx.Session.(SequenceFunctions).CallSequenceFunction(name, sequenceID, values)
 		return types.NewInt(value), err
 	})
 }
 
 // bindSequenceName returns an OID. In stored text, a literal stands for the sequence that it named at the definition.
-// isNamed reports that each execution looks a name up.
-func (b *binder) bindSequenceName(s *scope, node *pg.Node) (oid expr.Expr, isNamed bool, err error) {
+func (b *binder) bindSequenceName(s *scope, node *pg.Node) (expr.Expr, error) {
 	literal := cmp.Or(node.GetTypeCast().GetArg(), node).GetAConst().GetSval()
 	// As in PostgreSQL, a view that passes text looks the name up for each reader. A default has no catalog for that.
 	if castName, _ := getBuiltInName(node.GetTypeCast().GetTypeName().GetNames()); literal != nil && (castName == "text" || castName == "varchar") &&
 		b.stored != nil && b.stored.isBeingDefined && s.clause != defaultClause {
 		literal = nil
-		b.stored.qualifyLater(func() {
-			typeName := &pg.TypeName{Names: []*pg.Node{pg.MakeStrNode("regclass")}, Typemod: -1}
-			node.Node = &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: &pg.Node{Node: node.Node}, TypeName: typeName}}
-		})
+		b.recorder.editLater(func() { wrapInCast(node, "regclass") })
 	}
 	if b.stored == nil && literal != nil && b.catalog != nil && b.catalog.QualifyHiddenName(literal.Sval) != literal.Sval {
 		node = pg.MakeAConstStrNode(b.catalog.QualifyHiddenName(literal.Sval), noLocation)
 	}
 	if b.stored == nil || literal == nil {
-		oid, err = b.bindSystemCall(s, []*pg.Node{node}, func(objects *pgcatalog.Objects, arguments []expr.Expr) (expr.Expr, error) {
-			isNamed = pgcatalog.IsName(arguments[0])
-			return objects.NewOIDCast("regclass", arguments[0])
+		return b.bindSystemCall(s, []*pg.Node{node}, func(_ *pgcatalog.Objects, arguments []expr.Expr) (expr.Expr, error) {
+			return pgcatalog.NewOIDCast(types.RegClass, arguments[0])
 		})
-		return oid, isNamed, err
 	}
 	name := literal.Sval
 	if b.stored.isBeingDefined {
@@ -96,15 +81,15 @@ func (b *binder) bindSequenceName(s *scope, node *pg.Node) (oid expr.Expr, isNam
 			err = b.requireSchemaUsage(entry)
 		}
 		if err != nil {
-			return nil, false, err
+			return nil, err
 		}
 		b.stored.addDependency(entry)
 		name = catalog.FormatName(entry)
-		call, err := parser.ParseExpression(catalog.FormatNextValueCall(name))
-		if err != nil {
-			return nil, false, err
-		}
-		b.stored.qualifyLater(func() { node.Node = call.GetFuncCall().Args[0].Node })
 	}
-	return expr.NewConstant(types.NewInt(pgcatalog.ConvertIDToOID(catalog.FindDependency(b.stored.dependencies, name).ID)), types.OID), false, nil
+	dependency := catalog.FindDependency(b.stored.dependencies, name)
+	if dependency == nil {
+		return nil, catalog.KindSequence.NewUndefinedError(name)
+	}
+	b.recorder.recordSequence(node, dependency)
+	return expr.NewConstant(types.NewInt(pgcatalog.ConvertIDToOID(dependency.ID)), types.OID), nil
 }

@@ -148,6 +148,9 @@ func (b *binder) bindSetFunction(s *scope, node *pg.FuncCall, functions *setfunc
 		if array.Type() == types.Unknown {
 			return nil, addPosition(setfunction.NewCallError(pgerrcode.AmbiguousFunction, name, arguments, "is not unique"), node.Location)
 		}
+		if array.Type() == types.TSVector {
+			return nil, newUnsupportedError(node.Location, "unnest(tsvector)")
+		}
 		if array.Type().IsArray {
 			column := functions.Add(&b.slots, setfunction.NewUnnest(array))
 			b.inheritCollation(column, array)

@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
-	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/optimizer"
 )
 
@@ -38,14 +38,37 @@ type Statement struct {
 	Mutation *Mutation
 	// Locks lists the tables of all locking clauses.
 	Locks []RowLock
+	// Parts is nil unless the WITH clause has writes. It is then in the order of execution, and includes the statement itself.
+	Parts []*Part
 	// Accesses must be checked before each execution.
 	Accesses []Access
+	// UnpopulatedViewError, unless nil, fails each execution. Such a statement can still be described.
+	UnpopulatedViewError error
 	// SizeBytes estimates the memory of the statement and its compiled form.
 	SizeBytes int
 	// CatalogBytes is the size of an index of the catalog, which the statement shares only until the catalog changes.
 	CatalogBytes int
-	// legacyRules selects the variants of functions.
-	legacyRules expr.LegacyRules
+	// SystemObjects is nil unless the statement uses the system catalogs.
+	SystemObjects *pgcatalog.Objects
+}
+
+// ListParts yields s and its other parts.
+func (s *Statement) ListParts(yield func(*Statement) bool) {
+	if s.Parts == nil {
+		yield(s)
+	}
+	for _, part := range s.Parts {
+		if !yield(part.Statement) {
+			return
+		}
+	}
+}
+
+// ReadsOnlyRowOf reports whether the statement reads one row of table by its primary key, and nothing else. Unless
+// permitsFilter is set, the store must evaluate all conditions on that row.
+func (s *Statement) ReadsOnlyRowOf(table *catalog.Table, permitsFilter bool) bool {
+	lookup, isFiltered := s.Plan.FindOnlyPoint()
+	return lookup != nil && (permitsFilter || !isFiltered) && lookup.IndexName == table.GetPrimaryIndex().Name
 }
 
 // ResultColumn describes one column of the result.
@@ -53,7 +76,8 @@ type ResultColumn struct {
 	Name string
 	Type types.Type
 	// IsJSON describes a text column to the client as json.
-	IsJSON bool
+	IsJSON        bool
+	HasCollationC bool
 	// Table is the table whose column at ColumnIndex this is, or nil for a computed column or one of a view.
 	Table       *catalog.Table
 	ColumnIndex int
@@ -73,6 +97,10 @@ type Mutation struct {
 	NewOffset int
 	// OnConflict is set for an Insert with that clause.
 	OnConflict *OnConflict
+	// Escrow is set for an Update of an escrow column.
+	Escrow *Escrow
+	// PrecedesOverlap and FollowsOverlap report that a later or an earlier Part may meet the same rows or keys.
+	PrecedesOverlap, FollowsOverlap bool
 }
 
 // OnConflict describes the output of INSERT ... ON CONFLICT. The plan finds conflicts with the rows

@@ -6,7 +6,6 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
@@ -18,30 +17,17 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
-// maxStoredTextBytes bounds a view's query, since every gateway holds the whole catalog.
-const maxStoredTextBytes = 256 << 10
-
 // storedText says what the names in a view or a default stand for. They are resolved once, when it is defined.
 type storedText struct {
 	dependencies []catalog.Dependency
-	// isBeingDefined makes the binder add to dependencies and qualifications.
+	// isBeingDefined makes the binder resolve names in the search path, and add to dependencies.
 	isBeingDefined bool
-	// qualifications qualify the names in the syntax tree. They run after binding, which compares parts of that tree.
-	qualifications []func()
 	// sessionCatalog is set inside a view, and has the search path of its reader.
 	sessionCatalog *catalog.Catalog
 	// owner is set inside a view, unless isInspected.
 	owner *catalog.Principal
 	// isInspected marks a view that a schema change binds only to learn about it, whatever privileges its owner has.
 	isInspected bool
-	// starTargets has the select list of each * that recordStar has expanded. It is nil except in the outermost inspected view.
-	starTargets map[*pg.ColumnRef][]*pg.Node
-	// dependentKeys has the results of recordDependentKeys, and is nil like starTargets.
-	dependentKeys map[*pg.SelectStmt][]*pg.Node
-	// comparedNames has the identifier type of each literal that convertForEquality has recorded, and is nil like starTargets.
-	comparedNames map[*pg.String]string
-	// isReadWhole has the relations whose row is used as one value, and is nil like starTargets.
-	isReadWhole map[*pg.RangeVar]bool
 }
 
 // getSessionCatalog returns the catalog by which catalog functions look up and format names while a statement runs.
@@ -69,32 +55,10 @@ func (b *binder) resolveRelation(node *pg.RangeVar) (catalog.Entry, *catalog.Dep
 		return nil, nil, addPosition(err, node.Location)
 	}
 	if b.stored != nil {
-		b.stored.qualifyLater(func() { node.Schemaname = entry.GetProperties().GetSchemaName() })
 		b.stored.addDependency(entry)
 		err = b.requireSchemaUsage(entry)
 	}
 	return entry, nil, err
-}
-
-func (t *storedText) qualifyLater(qualify func()) {
-	t.qualifications = append(t.qualifications, qualify)
-}
-
-// finishDefinition makes the syntax tree that b has bound independent of the session.
-func (b *binder) finishDefinition(ctx *expr.Context) error {
-	for _, qualify := range b.stored.qualifications {
-		qualify()
-	}
-	err := b.assignedTypes.resolveTimes(ctx, newLiteralSelector(ctx))
-	b.updateRepetitions()
-	return err
-}
-
-// updateRepetitions follows a change of the syntax tree that b has bound.
-func (b *binder) updateRepetitions() {
-	for _, repetition := range b.repetitions {
-		repetition.node.Node = proto.CloneOf(repetition.original).Node
-	}
 }
 
 func (t *storedText) addDependency(entry catalog.Entry) {
@@ -112,12 +76,16 @@ func (b *binder) bindUserRelation(s *scope, node *pg.RangeVar) (item *source, er
 	if err != nil {
 		return nil, err
 	}
+	b.qualifiers.recordRelation(node, entry.GetProperties().GetSchemaName())
+	b.recorder.recordRelation(node, entry)
 	switch entry.GetKind() {
 	case catalog.KindSequence:
-		return b.addVirtualTable(s, node, pgcatalog.NewSequenceRelation(entry.GetID()))
+		item, err = b.addVirtualTable(s, node, pgcatalog.NewSequenceRelation(entry.GetID()))
+		dependency = nil
 	case catalog.KindView:
 		item, err = b.bindView(s, entry.(*catalog.Object))
 	default:
+		b.unpopulatedViewError = cmp.Or(b.unpopulatedViewError, entry.(*catalog.Table).CheckPopulated())
 		var table *logical.Table
 		table, err = b.addNamedTable(entry.(*catalog.Table), node)
 		s.block.Relations = append(s.block.Relations, &logical.Relation{Table: table})
@@ -129,7 +97,7 @@ func (b *binder) bindUserRelation(s *scope, node *pg.RangeVar) (item *source, er
 	if node.Alias == nil {
 		item.name, item.schemaName = node.Relname, cmp.Or(node.Schemaname, entry.GetProperties().GetSchemaName())
 	}
-	item.rowColumns, item.relation = slices.Clone(item.columns), node
+	item.rowColumns, item.relations = slices.Clone(item.columns), []*pg.RangeVar{node}
 	if dependency != nil {
 		item.columns = selectRecordedColumns(item.columns, entry, dependency.ColumnNames)
 	}
@@ -150,30 +118,33 @@ func selectRecordedColumns(visible []target, entry catalog.Entry, names []string
 }
 
 // inspectView binds query, the parsed text of view.
-func (b *binder) inspectView(view *catalog.Object, query *pg.Node) error {
-	b.catalog = new(*b.catalog)
-	b.catalog.SearchPath = view.View.SearchPath
-	b.stored = &storedText{dependencies: view.Dependencies, isInspected: true, starTargets: map[*pg.ColumnRef][]*pg.Node{}}
-	b.hasLegacySyntax, b.stored.isReadWhole = !view.View.IsRevised, map[*pg.RangeVar]bool{}
-	b.stored.dependentKeys, b.stored.comparedNames = map[*pg.SelectStmt][]*pg.Node{}, map[*pg.String]string{}
-	_, err := b.bindResolvedSelect(newScope(nil), query.GetSelectStmt())
+func (b *binder) inspectView(view *catalog.Object, query *pg.Node) (*boundSelect, error) {
+	b.catalog, b.stored = b.catalog.WithViewSearchPath(view.View), &storedText{dependencies: view.Dependencies, isInspected: true}
+	return b.bindResolvedSelect(newScope(nil), query.GetSelectStmt())
+}
+
+// verifyView binds the stored form of view.
+func verifyView(schema *catalog.Catalog, view *catalog.Object, options Options) error {
+	b := newBinder(schema, options)
+	b.stored = &storedText{isInspected: true}
+	_, err := b.bindView(newScope(nil), view)
 	return err
 }
 
 // LacksGroupingKey reports whether view groups by a primary key that schema no longer has.
 func LacksGroupingKey(schema *catalog.Catalog, view *catalog.Object) bool {
-	query, err := parser.ParseQuery(view.View.Query)
-	return err == nil && sqlerror.HasCode(newBinder(schema, Options{}).inspectView(view, query), pgerrcode.GroupingError)
+	return sqlerror.HasCode(verifyView(schema, view, Options{}), pgerrcode.GroupingError)
 }
 
 // bindView adds the query of view to s.block as a subquery, which the optimizer merges like any other.
 func (b *binder) bindView(s *scope, view *catalog.Object) (*source, error) {
 	const textBytesPerExpression = 16
-	b.expressionCount += len(view.View.Query) / textBytesPerExpression
+	text := b.catalog.ExpandViewQuery(view)
+	b.expressionCount += len(text) / textBytesPerExpression
 	if err := b.checkComplexity(); err != nil {
 		return nil, err
 	}
-	query, err := parser.ParseQuery(view.View.Query)
+	query, err := parser.ParseQuery(text)
 	if err != nil {
 		return nil, err
 	}
@@ -184,15 +155,12 @@ func (b *binder) bindView(s *scope, view *catalog.Object) (*source, error) {
 	if b.viewDepth > maxTotalHeight {
 		return nil, newHeightError()
 	}
-	defer func(schema *catalog.Catalog, stored *storedText, literals []parser.Literal, hasLegacySyntax bool) {
-		b.catalog, b.stored, b.hasLegacySyntax = schema, stored, hasLegacySyntax
+	defer func(schema *catalog.Catalog, stored *storedText, literals []parser.Literal, recorder *recorder) {
+		b.catalog, b.stored, b.recorder = schema, stored, recorder
 		b.options.Literals = literals
-	}(b.catalog, b.stored, b.options.Literals, b.hasLegacySyntax)
-	// No stored value depends on a view, so its functions follow the rules of the statement, and can use the same indexes.
-	b.hasLegacySyntax = !view.View.IsRevised
+	}(b.catalog, b.stored, b.options.Literals, b.recorder)
 	sessionCatalog, isInspected := b.getSessionCatalog(), b.stored != nil && (b.stored.isInspected || b.stored.isBeingDefined)
-	b.catalog = new(*b.catalog)
-	b.catalog.SearchPath = view.View.SearchPath
+	b.catalog, b.recorder = b.catalog.WithViewSearchPath(view.View), nil
 	// The locations in the view's tree are not those of the statement's literals.
 	b.options.Literals = nil
 	b.stored = &storedText{dependencies: view.Dependencies, sessionCatalog: sessionCatalog, isInspected: isInspected}
@@ -212,131 +180,34 @@ func (b *binder) bindView(s *scope, view *catalog.Object) (*source, error) {
 	return item, nil
 }
 
-// DefineView binds the query of a new view, whose first columns get columnNames.
-func DefineView(ctx *expr.Context, schema *catalog.Catalog, query *pg.Node, columnNames []string, isLegacy bool) (
-	view *catalog.View, dependencies []catalog.Dependency, err error) {
-	_, err = defineWithRules(query, isLegacy, func(isLegacy bool) (err error) {
-		view, dependencies, err = defineView(ctx, schema, query, columnNames, isLegacy)
-		return err
-	})
-	return view, dependencies, err
-}
-
-func defineView(ctx *expr.Context, schema *catalog.Catalog, query *pg.Node, columnNames []string, isLegacy bool) (*catalog.View, []catalog.Dependency, error) {
-	var b *binder
-	var bound *boundSelect
-	query = proto.CloneOf(query)
-	err := bindWithSpellings(query, func(known spellings) (err error) {
-		b = newBinder(schema, Options{Memory: ctx.Memory, IsLegacy: isLegacy})
-		b.stored, b.spellings = &storedText{isBeingDefined: true}, known
-		b.trackLiterals(query)
-		bound, err = b.bindResolvedSelect(newScope(nil), query.GetSelectStmt())
-		return err
-	})
-	if err != nil {
-		return nil, nil, err
-	}
-	if err := b.finishDefinition(ctx); err != nil {
-		return nil, nil, err
-	}
-	view := &catalog.View{SearchPath: schema.SearchPath, IsRevised: !isLegacy}
-	view.Columns, err = describeViewColumns(bound.targets, columnNames)
-	if err != nil {
-		return nil, nil, err
-	}
-	b.recordReadColumns(bound)
-	for _, column := range view.Columns {
-		if enum := schema.GetObject(catalog.GetTypeID(column.Type)); enum != nil {
-			b.stored.addDependency(enum)
-		}
-	}
-	view.Query, err = parser.FormatQuery(query)
-	if len(view.Query) > maxStoredTextBytes {
-		err = sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "the view's query has %d bytes, but can have at most %d", len(view.Query), maxStoredTextBytes)
-	}
-	if err == nil {
-		// A view that cannot be read from its stored form must not be created.
-		reader := newBinder(schema, b.options)
-		reader.stored = &storedText{isInspected: true}
-		_, err = reader.bindView(newScope(nil), &catalog.Object{View: view, Dependencies: b.stored.dependencies})
-	}
-	return view, b.stored.dependencies, err
-}
-
-func describeViewColumns(targets []target, names []string) (columns []catalog.Column, err error) {
-	if len(names) > len(targets) {
-		return nil, sqlerror.New(pgerrcode.SyntaxError, "CREATE VIEW specifies more column names than columns")
-	}
-	for position, item := range targets {
-		if position == len(names) {
-			names = append(names, item.name)
-		}
-		if slices.Contains(names[:position], names[position]) {
-			return nil, sqlerror.Newf(pgerrcode.DuplicateColumn, `column "%s" specified more than once`, names[position])
-		}
-		columns = append(columns, catalog.Column{Name: names[position], Type: item.value.Type()})
-	}
-	return columns, nil
-}
-
-// recordReadColumns completes the dependencies on tables.
-func (b *binder) recordReadColumns(bound *boundSelect) {
-	var read, written logical.SlotSet
-	read.Add(listTargetSlots(bound.targets)...)
-	bound.query.CollectSlots(&read, &written)
-	for column := range b.locations {
-		read.Add(column.Slot)
-	}
-	for slot := range read.All() {
-		source, isColumn := b.origins[slot]
-		for i := 0; isColumn && i < len(b.stored.dependencies); i++ {
-			if dependency := &b.stored.dependencies[i]; dependency.ID == source.table.ID && !slices.Contains(dependency.Columns, source.position) {
-				dependency.Columns = append(dependency.Columns, source.position)
-			}
-		}
-	}
-}
-
-// DefineDefault binds a new DEFAULT expression of column, and sets its stored form.
-func DefineDefault(ctx *expr.Context, schema *catalog.Catalog, node *pg.Node, column *catalog.Column, isLegacy bool) (err error) {
-	column.IsDefaultRevised, err = defineWithRules(node, isLegacy, func(isLegacy bool) (err error) {
-		column.Default, column.DefaultDependencies, err = defineDefault(ctx, schema, node, column, isLegacy)
-		return err
-	})
-	return err
-}
-
-func defineDefault(ctx *expr.Context, schema *catalog.Catalog, node *pg.Node, column *catalog.Column, isLegacy bool) (text string, dependencies []catalog.Dependency, err error) {
-	b := newBinder(schema, Options{IsLegacy: isLegacy})
-	b.stored, node = &storedText{isBeingDefined: true}, proto.CloneOf(node)
-	b.trackLiterals(node)
-	if _, err := b.bindDefault(node, column.Name, column.Type); err != nil {
-		return "", nil, err
-	}
-	if err := b.finishDefinition(ctx); err != nil {
-		return "", nil, err
-	}
-	if b.systemObjects != nil {
-		return "", nil, errCatalogFunctionOutsideQuery
-	}
-	stored := *column
-	stored.IsDefaultRevised = !isLegacy
-	// The column itself depends on its enum.
-	stored.DefaultDependencies = slices.DeleteFunc(b.stored.dependencies, func(required catalog.Dependency) bool { return required.ID == column.TypeID })
-	stored.Default, err = formatDefault(node, column.Type)
-	if err == nil {
-		_, err = BindStoredDefault(&stored)
-	}
-	return stored.Default, stored.DefaultDependencies, err
-}
-
 // BindStoredDefault binds the DEFAULT expression of a column that has one.
 func BindStoredDefault(column *catalog.Column) (expr.Expr, error) {
-	node, err := parser.ParseExpression(column.Default)
+	node, err := parser.ParseExpression(column.ExpandDefault())
 	if err != nil {
 		return nil, err
 	}
-	b := newBinder(nil, Options{IsLegacy: !column.IsDefaultRevised})
-	b.stored = &storedText{dependencies: column.DefaultDependencies}
+	b := newBinder(nil, Options{})
+	b.stored, b.variant = &storedText{dependencies: column.DefaultDependencies}, column.Default.Variant
+	b.columnTypes = column.ListDefaultTypes()
 	return b.bindDefault(node, column.Name, column.Type)
+}
+
+// BindCheck binds a CHECK expression of table. Slot i is the table's column i. A legacy one also accepts what PostgreSQL
+// does, since statements compute the values of its columns with the current variants.
+func BindCheck(table *catalog.Table, definition catalog.Definition) (expr.Expr, error) {
+	node, err := parser.ParseExpression(table.ExpandExpression(definition))
+	if err != nil {
+		return nil, err
+	}
+	var conditions []expr.Expr
+	for _, variant := range slices.Compact([]expr.Variant{definition.Variant, expr.CurrentVariant}) {
+		b, s := newTableBinder(table)
+		b.variant = variant
+		condition, err := b.bindCheck(s, node)
+		if err != nil {
+			return nil, err
+		}
+		conditions = append(conditions, condition)
+	}
+	return expr.NewOr(conditions...)
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 )
 
 // noLocation is the location of a node that is not in the text.
@@ -173,8 +174,7 @@ func (b *binder) deriveColumnName(node *pg.Node) (name string, isStrong bool) {
 		if node.SubLink.SubLinkType == pg.SubLinkType_EXISTS_SUBLINK {
 			return "exists", true
 		}
-		if node.SubLink.SubLinkType == pg.SubLinkType_ARRAY_SUBLINK && !b.hasLegacySyntax {
-			b.usesRevisedSyntax = true
+		if node.SubLink.SubLinkType == pg.SubLinkType_ARRAY_SUBLINK {
 			return "array", true
 		}
 		if name, isScalar := b.subqueryNames[node.SubLink]; isScalar {
@@ -205,3 +205,10 @@ func (b *binder) getTargetName(target *pg.ResTarget) string {
 }
 
 func getLastString(nodes []*pg.Node) string { return nodes[len(nodes)-1].GetString_().GetSval() }
+
+// wrapInCast replaces node by its cast to a built-in type.
+func wrapInCast(node *pg.Node, typeName string) {
+	cast, _ := parser.ParseExpression("NULL::" + typeName) // The name of a built-in type is valid SQL.
+	cast.GetTypeCast().Arg.Node = node.Node
+	node.Node = cast.Node
+}

@@ -8,6 +8,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
@@ -29,8 +30,9 @@ func (b *binder) bindSystemRelation(s *scope, node *pg.RangeVar) (*source, error
 	case relation == nil:
 		return nil, nil
 	}
+	b.qualifiers.recordRelation(node, cmp.Or(node.Schemaname, pgcatalog.SchemaName))
 	item, err := b.addVirtualTable(s, node, relation)
-	item.systemRelationName = node.Relname
+	item.systemRelationNames = []string{node.Relname}
 	return item, err
 }
 
@@ -50,7 +52,7 @@ func (b *binder) addVirtualTable(s *scope, node *pg.RangeVar, relation *pgcatalo
 	return item, b.checkComplexity()
 }
 
-// bindSystemCall binds a catalog function, or a cast to an identifier type, with newCall.
+// bindSystemCall binds a catalog function with newCall.
 func (b *binder) bindSystemCall(s *scope, nodes []*pg.Node, newCall func(*pgcatalog.Objects, []expr.Expr) (expr.Expr, error)) (expr.Expr, error) {
 	if b.catalog == nil {
 		return nil, errCatalogFunctionOutsideQuery
@@ -59,12 +61,41 @@ func (b *binder) bindSystemCall(s *scope, nodes []*pg.Node, newCall func(*pgcata
 	if err != nil {
 		return nil, err
 	}
-	return newCall(b.getSystemObjects(), arguments)
+	b.systemObjects = pgcatalog.GetObjects(b.getSessionCatalog())
+	return newCall(b.systemObjects, arguments)
 }
 
-// getSystemObjects returns the objects for the catalog functions in the text that is being bound.
-func (b *binder) getSystemObjects() *pgcatalog.Objects {
-	b.systemObjects = pgcatalog.GetObjects(b.getSessionCatalog())
-	b.systemObjects.IsInStoredText, b.systemObjects.LiteralCatalog = b.stored != nil, b.catalog
-	return b.systemObjects
+// bindCastType is bindType with the identifier types, which only a query can have.
+func (b *binder) bindCastType(node *pg.TypeName) (types.Type, error) {
+	name, _ := getBuiltInName(node.Names)
+	if name == "xid8" && len(node.ArrayBounds) == 0 {
+		// Debezium casts a constant to the type of pg_current_xact_id.
+		return types.Int8, nil
+	}
+	target := types.LookupIdentifier(name).GetType()
+	if !target.HasIdentifier() {
+		return b.bindType(node)
+	}
+	if b.catalog == nil {
+		return target, errCatalogFunctionOutsideQuery
+	}
+	b.systemObjects, target.IsArray = pgcatalog.GetObjects(b.getSessionCatalog()), len(node.ArrayBounds) > 0
+	return target, nil
+}
+
+// getLiteralResolver returns nil unless quoted literals name objects by the search path of a view.
+func (b *binder) getLiteralResolver() types.IdentifierResolver {
+	if b.stored == nil || b.catalog == nil {
+		return nil
+	}
+	return pgcatalog.NewLiteralResolver(b.catalog)
+}
+
+// convertForClient returns a column of s with the values of column in the type that clients receive.
+func (b *binder) convertForClient(s *scope, column *expr.Column) *expr.Column {
+	if !column.Type().HasIdentifier() || b.options.VariableNames != nil || b.parts.current != nil {
+		return column
+	}
+	name, _ := expr.NewCast(column, column.Type().GetClientType(), expr.Explicit) // Every type has a cast to text.
+	return b.slots.Define(s.query, column.Name, name)
 }

@@ -15,6 +15,11 @@ func BindType(schema *catalog.Catalog, name *pg.TypeName) (types.Type, error) {
 	return newBinder(schema, Options{}).bindType(name)
 }
 
+// BindTableType is BindType in a constraint or an index of table, which can name only the enums of its columns.
+func BindTableType(table *catalog.Table, name *pg.TypeName) (types.Type, error) {
+	return (&binder{columnTypes: table.ListColumnTypes()}).bindType(name)
+}
+
 func (b *binder) bindType(name *pg.TypeName) (types.Type, error) {
 	if name.Setof || name.PctType || len(name.ArrayBounds) > 1 {
 		return types.Unknown, newUnsupportedError(name.Location, "SETOF, %TYPE or a multidimensional array type")
@@ -31,6 +36,7 @@ func (b *binder) bindType(name *pg.TypeName) (types.Type, error) {
 	if err != nil {
 		return types.Unknown, addPosition(err, name.Location)
 	}
+	b.recorder.recordType(name, result, modifiers)
 	result.IsArray = len(name.ArrayBounds) > 0
 	return result, nil
 }
@@ -52,9 +58,17 @@ func (b *binder) lookupType(name *pg.TypeName, modifiers []int32) (types.Type, e
 	}
 	err := catalog.KindType.NewUndefinedError(typeName)
 	if b.catalog == nil {
-		err = err.WithHint("A constraint, an index or a default can name only the enum types of its columns.")
+		err = err.WithHint("A constraint or an index can name only the enum types of its table's columns.")
+	} else if b.isRowType(name) {
+		err = sqlerror.NewUnsupported(`the row type "` + typeName + `"`)
 	}
 	return types.Unknown, err
+}
+
+func (b *binder) isRowType(name *pg.TypeName) bool {
+	parts := append([]string{""}, listStrings(name.Names)...)
+	entry, err := b.catalog.ResolveRelation(parts[len(parts)-2], parts[len(parts)-1])
+	return err == nil && entry.GetKind().HasRowType()
 }
 
 // findEnum returns Unknown if name stands for no enum.
@@ -78,7 +92,6 @@ func (b *binder) findEnum(name *pg.TypeName) types.Type {
 		return types.Unknown
 	}
 	if b.stored != nil && b.stored.isBeingDefined {
-		b.stored.qualifyLater(func() { name.Names = []*pg.Node{pg.MakeStrNode(object.GetSchemaName()), pg.MakeStrNode(object.Name)} })
 		b.stored.addDependency(object)
 	}
 	return object.GetEnumType()

@@ -35,7 +35,7 @@ func newRowSource(name string, table *catalog.Table, row tableRow) *source {
 // bindModifiedRows binds the clauses that select the rows of an UPDATE or a DELETE. The target
 // table is the first source of the returned scope.
 func (b *binder) bindModifiedRows(with *pg.WithClause, relation *pg.RangeVar, from []*pg.Node, where *pg.Node) (*scope, *logical.Table, error) {
-	s, err := b.newStatementScope(nil, with)
+	s, err := b.newStatementScope(b.parts.outer, with)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -64,6 +64,9 @@ func (b *binder) bindModifiedRows(with *pg.WithClause, relation *pg.RangeVar, fr
 
 func (b *binder) bindDelete(node *pg.DeleteStmt, statement *Statement) (*logical.Query, error) {
 	s, table, err := b.bindModifiedRows(node.WithClause, node.Relation, node.UsingClause, node.WhereClause)
+	if err == nil {
+		err = b.catalog.CheckReplicaIdentity(table.Table, catalog.PublishDelete)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -76,6 +79,9 @@ func (b *binder) bindDelete(node *pg.DeleteStmt, statement *Statement) (*logical
 
 func (b *binder) bindUpdate(node *pg.UpdateStmt, statement *Statement) (*logical.Query, error) {
 	s, table, err := b.bindModifiedRows(node.WithClause, node.Relation, node.FromClause, node.WhereClause)
+	if err == nil {
+		err = b.catalog.CheckReplicaIdentity(table.Table, catalog.PublishUpdate)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -94,6 +100,7 @@ func (b *binder) bindUpdate(node *pg.UpdateStmt, statement *Statement) (*logical
 		return nil, err
 	}
 	statement.Mutation = &Mutation{Table: table.Table, OldOffset: b.addOutput(oldRow...), NewOffset: b.addOutput(newRow...)}
+	statement.Mutation.Escrow = analyzeEscrow(table, values, s.block, b.output[:len(statement.Columns)])
 	return s.query, b.checkUnusedCommonTables(s)
 }
 
@@ -139,7 +146,7 @@ func (b *binder) bindReturning(s *scope, nodes []*pg.Node, statement *Statement)
 		err = b.resolveTargets(s, targets)
 	}
 	if err == nil {
-		b.setResult(statement, targets)
+		b.setResult(s, statement, targets)
 		b.sequenceReturnedSettingChanges(s, targets)
 	}
 	return err

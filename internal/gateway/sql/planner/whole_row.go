@@ -17,6 +17,7 @@ func (b *binder) bindArguments(s *scope, functionName string, nodes []*pg.Node) 
 	for i, node := range nodes {
 		var err error
 		if item := s.findWholeRow(node); item != nil {
+			b.recorder.recordWholeRow(node.GetColumnRef(), item)
 			arguments[i], err = b.convertRowToJSON(item)
 		} else {
 			arguments[i], err = b.bindExpression(s, node)
@@ -54,9 +55,6 @@ func (s *scope) findWholeRow(node *pg.Node) *source {
 func (s *source) isScalar() bool { return s.isFunction && len(s.columns) == 1 }
 
 func (b *binder) convertRowToJSON(item *source) (expr.Expr, error) {
-	if b.stored != nil && b.stored.isReadWhole != nil {
-		b.stored.isReadWhole[item.relation] = true
-	}
 	var operands []expr.Expr
 	columns := item.rowColumns
 	if columns == nil {

@@ -211,6 +211,8 @@ func (b *binder) bindRangeOffset(s *scope, node *pg.Node, call *windowCall, boun
 		keyType, offsetType = types.Float8, types.Float8
 	case keyType.IsDateTime():
 		offsetType = types.Interval
+	case keyType == types.Time:
+		return nil, sqlerror.NewUnsupported("RANGE with an offset for a key of type time")
 	}
 	offset, err := b.bindExpression(s.withClause("window RANGE"), node)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/window"
@@ -59,7 +60,6 @@ func (b *binder) addWindowStages(result *boundSelect, node *pg.SelectStmt) error
 	if inputs, _ := (&logical.Relation{Query: input}).GetSlots(); inputs.Intersects(postponed) {
 		return sqlerror.NewUnsupported("a subquery that depends on a window function of the same query")
 	}
-	limitVolatileInput(input, &output, result.windowCalls)
 	*query = output
 	for len(result.windowCalls) > 0 {
 		var err error
@@ -72,16 +72,30 @@ func (b *binder) addWindowStages(result *boundSelect, node *pg.SelectStmt) error
 	return nil
 }
 
-// limitVolatileInput keeps input, which a window reads whole, from locking or evaluating rows beyond the LIMIT of output.
-func limitVolatileInput(input, output *logical.Query, calls []*windowCall) {
-	if output.Limit == nil || len(output.Order)+len(output.DistinctKeys) > 0 || !input.IsVolatile() {
-		return
+// makeWindowLazy lets scan return rows before partitions has read, and so locked, a whole partition. The rows are packed
+// by a stable sort, so they have the order of the window, and then that of the input, on which later clauses may rely.
+func makeWindowLazy(partitions *logical.Query, scan *window.Scan, windowOrder []plan.SortKey, renaming logical.Renaming) {
+	var constantSlots logical.SlotSet
+	constantSlots.AddColumns(partitions.GroupKeys)
+	input := partitions.Relations[0].Query
+	for len(input.Order)+len(input.DistinctKeys) == 0 && !input.IsGrouped && len(input.Relations) == 1 && input.Relations[0].Query != nil {
+		input = input.Relations[0].Query
 	}
-	needsLaterRows := slices.ContainsFunc(calls, func(call *windowCall) bool {
-		return len(call.partitionKeys)+len(call.order) > 0 || !call.IgnoresLaterRows()
-	})
-	if count := expr.NewLimitWithOffset(output.Limit, output.Offset); !needsLaterRows && !expr.HasColumn(count) && !logical.IsVolatile(count) {
-		input.Limit = count
+	partitions.LazyWindowOrder = []plan.SortKey{}
+	isOutput := true
+	for index, key := range slices.Concat(windowOrder, input.Order) {
+		if constantSlots.Has(key.Slot) {
+			continue
+		}
+		constantSlots.Add(key.Slot)
+		outputSlot, isCarried := renaming[key.Slot]
+		if isOutput = isOutput && isCarried; !isOutput && index >= len(windowOrder) {
+			break
+		}
+		partitions.LazyWindowOrder = append(partitions.LazyWindowOrder, key)
+		if key.Slot = outputSlot; isOutput {
+			scan.OutputOrder = append(scan.OutputOrder, key)
+		}
 	}
 }
 
@@ -108,7 +122,7 @@ func (b *binder) addWindowStage(result *boundSelect, input *logical.Query) (*log
 			carried.RemoveAll(logical.GetInputSlots(column))
 		}
 	}
-	scan, renaming := &window.Scan{}, logical.Renaming{}
+	scan, renaming := &window.Scan{ReadsPartition: true}, logical.Renaming{}
 	var fields []expr.Expr
 	for slot := range carried.All() {
 		field := expr.NewColumn(slot, b.slots.Names[slot], b.slots.Types[slot])
@@ -126,13 +140,18 @@ func (b *binder) addWindowStage(result *boundSelect, input *logical.Query) (*log
 		column := b.slots.GetColumn(partitions, key.Value)
 		first.order[i].Value = column
 		ranking.Order = append(ranking.Order, plan.SortKey{Column: logical.ConvertColumn(column), Descending: key.Descending, NullsFirst: key.NullsFirst})
-		scan.OrderKeys = append(scan.OrderKeys, plan.Column{Slot: len(fields), Type: key.Value.Type()})
+		scan.OrderKeys = append(scan.OrderKeys, plan.SortKey{
+			Column: plan.Column{Slot: len(fields), Type: key.Value.Type()}, Descending: key.Descending, NullsFirst: key.NullsFirst,
+		})
 		fields = append(fields, first.order[i].Value)
 	}
 	for _, call := range calls {
 		fields, scan.Calls = call.AppendFields(fields), append(scan.Calls, call.Call)
 	}
-	rows, err := b.addPackedRows(partitions, "partition", fields, first.order)
+	if input.IsVolatile() {
+		makeWindowLazy(partitions, scan, ranking.Order, renaming)
+	}
+	rows, err := b.addPackedRows(partitions, "partition", fields, plan.AggregateCall{IsPartition: true, PartitionOrder: scan.OrderKeys})
 	if err != nil {
 		return nil, err
 	}
@@ -141,14 +160,15 @@ func (b *binder) addWindowStage(result *boundSelect, input *logical.Query) (*log
 	return &logical.Query{Relations: []*logical.Relation{{Query: partitions}, scan.NewRelation()}}, b.checkComplexity()
 }
 
-// addPackedRows gives a grouped query the aggregate of window.PackRows, and returns its slot.
-func (b *binder) addPackedRows(query *logical.Query, name string, fields []expr.Expr, order []expr.OrderKey) (*expr.Column, error) {
-	function, err := window.PackRows(fields, order)
+// addPackedRows completes call as the aggregate that collects fields from the rows of a group, adds it to query, and returns its slot.
+func (b *binder) addPackedRows(query *logical.Query, name string, fields []expr.Expr, call plan.AggregateCall) (_ *expr.Column, err error) {
+	call.Function, err = expr.NewAggregate("array_agg", []expr.Expr{&expr.ArrayConstructor{Elements: fields, DataType: types.Bytea}})
 	if err != nil {
 		return nil, err
 	}
-	rows := b.slots.Add(name, function.Type())
-	query.Aggregates = append(query.Aggregates, plan.AggregateCall{Function: function, Slot: rows.Slot})
+	rows := b.slots.Add(name, call.Function.Type())
+	call.Slot = rows.Slot
+	query.Aggregates = append(query.Aggregates, call)
 	return rows, nil
 }
 

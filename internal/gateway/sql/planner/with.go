@@ -83,8 +83,8 @@ func (b *binder) newStatementScope(parent *scope, with *pg.WithClause) (*scope, 
 	b.queryCount++
 	for _, element := range with.GetCtes() {
 		node := element.GetCommonTableExpr()
-		if node.Ctequery.GetSelectStmt() == nil {
-			return nil, newUnsupportedError(node.Location, "a data-modifying statement in WITH")
+		if _, isPart := b.parts.byQuery[node]; isWrite(element) && !isPart {
+			return nil, newUnsupportedError(node.Location, "a data-modifying statement in a WITH clause below the top level")
 		}
 		if node.SearchClause != nil || node.CycleClause != nil {
 			return nil, newUnsupportedError(node.Location, "SEARCH or CYCLE")
@@ -98,7 +98,7 @@ func (b *binder) newStatementScope(parent *scope, with *pg.WithClause) (*scope, 
 	for i := 0; i < len(s.commonTables) && with.GetRecursive(); i++ {
 		common := s.commonTables[i]
 		common.outer.commonTables = s.commonTables
-		common.mayBeRecursive = common.definition.Op == pg.SetOperation_SETOP_UNION
+		common.mayBeRecursive = common.definition.GetOp() == pg.SetOperation_SETOP_UNION
 	}
 	return s, b.checkComplexity()
 }
@@ -116,12 +116,19 @@ func (s *scope) findCommonTable(name *pg.RangeVar) *commonTable {
 
 func (b *binder) bindCommonTable(s *scope, common *commonTable) (*source, error) {
 	node := common.node
-	use, err := b.bindCommonTableUse(common)
+	use, err := b.bindPartUse(common)
+	isPart := use != nil
+	if !isPart && err == nil {
+		use, err = b.bindCommonTableUse(common)
+	}
 	if err != nil {
 		return nil, err
 	}
+	if b.parts.current != nil {
+		b.parts.isUsed[node] = true
+	}
 	// PostgreSQL also materializes a query that is used more than once, unless told not to, and any volatile one.
-	if !common.mayBeRecursive && (node.Ctematerialized == pg.CTEMaterialize_CTEMaterializeAlways || use.query.IsVolatile() ||
+	if !isPart && !common.mayBeRecursive && (node.Ctematerialized == pg.CTEMaterialize_CTEMaterializeAlways || use.query.IsVolatile() ||
 		node.Ctematerialized == pg.CTEMaterialize_CTEMaterializeDefault && use != common.firstUse) {
 		use.query.IsMaterialized, common.firstUse.query.IsMaterialized = true, true
 	}
@@ -136,7 +143,7 @@ func (b *binder) bindCommonTable(s *scope, common *commonTable) (*source, error)
 // checkUnusedCommonTables binds the WITH queries that nothing refers to, for their errors and parameter types.
 func (b *binder) checkUnusedCommonTables(s *scope) error {
 	for _, common := range slices.Backward(s.commonTables) {
-		if common.firstUse != nil || common.shared != nil {
+		if common.firstUse != nil || common.shared != nil || b.parts.isUsed[common.node] || b.parts.byQuery[common.node] != nil {
 			continue
 		}
 		if _, err := b.bindCommonTable(s.withBlock(&logical.Query{}), common); err != nil {

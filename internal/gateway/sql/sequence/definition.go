@@ -10,11 +10,9 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
-
-// maxCatalogAge bounds the time for which a long statement misses a change of a sequence.
-const maxCatalogAge = 100 * time.Millisecond
 
 // Reference is a sequence as one statement knows it.
 type Reference struct {
@@ -28,7 +26,13 @@ type Reference struct {
 	StatementTime    time.Time
 	// HasOwnSnapshot is set if the statement's snapshot is not that of an earlier statement.
 	HasOwnSnapshot bool
-	Waiter         LockWaiter
+	User           User
+}
+
+// User is the transaction that takes values of a sequence.
+type User interface {
+	// LockSequence waits for any transaction that alters the sequence, and makes later ones wait until this one ends.
+	LockSequence(ctx context.Context, id uint32) error
 }
 
 func newChangedError() error {
@@ -40,8 +44,8 @@ func CompareVersions(a, b *catalog.Sequence) int {
 	return cmp.Or(cmp.Compare(a.CounterID, b.CounterID), cmp.Compare(a.Origin, b.Origin))
 }
 
-// RefreshCatalog makes the cache follow every change that was committed before the call.
-func (c *Cache) RefreshCatalog(ctx context.Context) error {
+// refreshCatalog makes the cache follow every change that was committed before the call.
+func (c *Cache) refreshCatalog(ctx context.Context) error {
 	requestTime := time.Now()
 	_, err := c.client.RefreshView(ctx)
 	if err == nil {
@@ -50,40 +54,22 @@ func (c *Cache) RefreshCatalog(ctx context.Context) error {
 	return err
 }
 
-// PublishChange calls change, which may commit a new origin of the sequence with the ID. It returns when no gateway
-// hands out a value of the previous definition any more.
-func (c *Cache) PublishChange(ctx context.Context, id uint32, change func() error) error {
-	previous, err := c.findCommitted(id)
+// PublishChange follows the commit of a setval. It returns when no running statement hands out a reserved value of the previous
+// definition any more, except on a gateway that meta does not hear from. Later statements refresh the catalog themselves.
+func PublishChange(ctx context.Context, client *kv.Client) error {
+	view, err := client.RefreshView(ctx)
 	if err != nil {
 		return err
 	}
-	if err := change(); err != nil {
-		return err
+	if usesLease(client) {
+		return wait.Sleep(ctx, leaseDuration)
 	}
-	if err := c.RefreshCatalog(ctx); err != nil || previous == nil {
-		return err
-	}
-	return WaitUntilReservationsExpire(ctx, c.client, previous)
+	callContext, cancel := context.WithTimeout(ctx, client.UnavailableTimeout)
+	defer cancel()
+	return route.ConvertMetaError(ctx, client.Meta.SyncGateways(callContext, view.Timestamp))
 }
 
-// WaitUntilReservationsExpire follows a change of the catalog. It returns when every gateway that may have reserved values under
-// previous knows the change.
-func WaitUntilReservationsExpire(ctx context.Context, client *kv.Client, previous *catalog.Sequence) error {
-	// A change takes one counter value, and a block of one value leaves none reserved.
-	const maxUnreservedCount = 2
-	unused, err := readCounter(ctx, client, previous)
-	if err != nil || unused <= previous.Origin+1+maxUnreservedCount {
-		return err
-	}
-	return wait.Sleep(ctx, maxCatalogAge)
-}
-
-// WaitUntilChangeIsKnown returns when no statement hands out a value without knowing the catalog change that was committed before commitTime.
-func WaitUntilChangeIsKnown(ctx context.Context, commitTime time.Time) error {
-	return wait.Sleep(ctx, maxCatalogAge-time.Since(commitTime))
-}
-
-// refreshStaleCatalog makes the gateway's catalog no older than the statement of reference, or maxCatalogAge.
+// refreshStaleCatalog makes the gateway's catalog no older than the statement of reference.
 func (c *Cache) refreshStaleCatalog(ctx context.Context, reference *Reference) error {
 	if reference.ID == 0 {
 		return nil
@@ -92,10 +78,10 @@ func (c *Cache) refreshStaleCatalog(ctx context.Context, reference *Reference) e
 	if refreshTime := c.refreshTime.Load(); refreshTime != nil && refreshTime.After(catalogTime) {
 		catalogTime, isSinceStatement = *refreshTime, true
 	}
-	if isSinceStatement && time.Since(catalogTime) < maxCatalogAge {
+	if isSinceStatement && !isLeaseExpired(c.client, catalogTime) {
 		return nil
 	}
-	return c.RefreshCatalog(ctx)
+	return c.refreshCatalog(ctx)
 }
 
 // findCommitted returns the definition of a sequence in the gateway's newest catalog, or nil.
@@ -113,7 +99,7 @@ func (c *Cache) updateDefinition(ctx context.Context, reference *Reference, forc
 		return true, nil
 	}
 	if forcesRefresh {
-		if err := c.RefreshCatalog(ctx); err != nil {
+		if err := c.refreshCatalog(ctx); err != nil {
 			return false, err
 		}
 	}

@@ -36,6 +36,11 @@ func getValue(sequence *catalog.Sequence, counterValue uint64) (value int64, exi
 	return first + int64(stepCount)*sequence.Increment, true
 }
 
+// countSteps returns how many increments of sequence fit between low and high.
+func countSteps(sequence *catalog.Sequence, low, high int64) uint64 {
+	return uint64(high-low) / uint64(max(sequence.Increment, -sequence.Increment))
+}
+
 // moveOrigin makes First the value of the counter value before unused, if that belongs to sequence.
 func moveOrigin(sequence *catalog.Sequence, unused uint64) {
 	if unused > sequence.Origin+1 {

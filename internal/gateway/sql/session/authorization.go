@@ -66,18 +66,6 @@ func (c *components) authorize(schema *catalog.Catalog, accesses ...planner.Acce
 	return nil
 }
 
-func (h functionHost) CheckSchemaUsage(id uint32) error {
-	principal := h.GetPrincipal()
-	if principal.IsSuperuser {
-		return nil
-	}
-	schema, err := h.transaction.GetCatalog(h.getContext())
-	if err != nil || schema.GetEntry(id) == nil {
-		return err
-	}
-	return schema.CheckSchemaUsage(principal, schema.GetEntry(id))
-}
-
 // hideRowValues removes the detail of a constraint violation, unless the user may read every table of that name.
 func (c *components) hideRowValues(violation *sqlerror.Error) *sqlerror.Error {
 	if violation.TableName == "" || c.transaction.GetPrincipal().IsSuperuser {

@@ -162,8 +162,7 @@ func (p *portal) startBoundQuery() error {
 		p.fail()
 		return convertPosition(err, text)
 	}
-	p.detachReader()
-	return nil
+	return p.detachReader()
 }
 
 // openWithoutReading starts a read but computes no row, so that a portal that is never executed has no side effect.

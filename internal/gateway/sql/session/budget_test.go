@@ -15,7 +15,7 @@ func TestWindowsAndRecursionKeepTheBudget(t *testing.T) {
 		INSERT INTO items SELECT n / 100, n, repeat('x', 200) FROM generate_series(0, 19999) n`)
 	client.MustRun("ANALYZE items; SET ordex.query_memory_budget = '1MB'")
 	client.Expect("SELECT count(previous) FROM (SELECT lag(note) OVER (PARTITION BY owner ORDER BY id) previous FROM items) i", "19800")
-	client.Expect("SELECT count(previous) FROM (SELECT lag(note) OVER (ORDER BY id) previous FROM items) i", "ERROR 53200")
+	client.Expect("SELECT count(previous) FROM (SELECT lag(note) OVER (ORDER BY id) previous FROM items) i", "19999")
 	client.Expect("WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT count(*) FROM r", "ERROR 53200")
 	// A condition on the partition key reaches the index.
 	require.Regexp(t, `items_pkey.*\n.*owner = `,

@@ -137,9 +137,3 @@ func (p *portal) sendCopyRows(writer *copyformat.Writer, format types.Format) er
 		}
 	}
 }
-
-// isDumpCopy recognizes the COPY of pg_dump, which empties search_path and gives no options. Its data is a section
-// of a file and so has no byte order mark, but its first value can start with that character.
-func (p *portal) isDumpCopy(node *pg.CopyStmt) bool {
-	return len(node.Options) == 0 && len(node.Attlist) > 0 && p.settings.Current.SearchPath.Text == ""
-}

@@ -61,14 +61,14 @@ func newCopyTarget(table *catalog.Table, columnNames []*pg.Node) (*copyTarget, e
 		target.positions = table.ListVisibleColumns()
 	}
 	for _, position := range target.positions {
-		target.columns = append(target.columns, copyformat.Column{Name: table.Columns[position].Name, Type: table.Columns[position].Type})
+		target.columns = append(target.columns, copyformat.Column{Name: table.Columns[position].Name, Type: table.Columns[position].Type, NotNull: table.Columns[position].NotNull})
 	}
 	for position := range table.Columns {
 		switch column := &table.Columns[position]; {
 		case slices.Contains(target.positions, position):
 		case column.Identity != catalog.IdentityNone:
 			target.defaults = append(target.defaults, columnDefault{position: position})
-		case column.Default != "":
+		case !column.Default.IsZero():
 			expression, err := planner.BindStoredDefault(column)
 			if err != nil {
 				return nil, err
@@ -109,7 +109,7 @@ func (p *portal) runCopyFrom(node *pg.CopyStmt) error {
 	}
 	table, err := schema.ResolveTable(schema.FindHiddenSchema(node.Relation.Schemaname, node.Relation.Relname), node.Relation.Relname)
 	if err == nil {
-		err = p.authorize(schema, planner.Access{Entry: table, Privileges: catalog.Insert})
+		err = cmp.Or(p.authorize(schema, planner.Access{Entry: table, Privileges: catalog.Insert}), table.CheckNotMaterialized("copy to"))
 	}
 	if err != nil {
 		return err
@@ -122,10 +122,11 @@ func (p *portal) runCopyFrom(node *pg.CopyStmt) error {
 	if err != nil {
 		return err
 	}
-	config.KeepsByteOrderMark = p.isDumpCopy(node)
+	// pg_dump empties search_path, names the columns and gives no options.
+	config.IsInDump = p.isInDumpMode() || p.settings.Current.SearchPath.Text == "" && len(node.Attlist) > 0 && len(node.Options) == 0
 	p.portals.startOthers(p)
 	p.transaction.BeginWrites(kv.Statement{IsPlainInsert: true})
-	if err := p.transaction.UseTable(p.getContext(), table, transaction.AddsRows); err != nil {
+	if err := p.transaction.UseTable(p.getContext(), table, transaction.AddsRows, true); err != nil {
 		return err
 	}
 	if err := cmp.Or(p.transaction.UseSnapshot(p.getContext()), p.held.memory.GrowTo(p.getContext(), p.engine.pool, copyInputBytes)); err != nil {
@@ -167,7 +168,7 @@ func (p *portal) getInputReservation(readerBytes int) int {
 func (p *portal) insertCopyRows(target *copyTarget, tracker *lineTracker) error {
 	ctx, reader, writer := p.getContext(), tracker.reader, mutation.Writer{Sink: tracker, LoadsDump: p.isInDumpMode()}
 	writer.SetHost(functionHost{p.components})
-	writer.Observer = p.transaction.ObserveRows(target.table.Table)
+	writer.Observer = p.transaction.ObserveRows(target.table.Table, &p.context.Environment)
 	values, row := make([]types.Datum, len(target.columns)), make([]types.Datum, len(target.table.Columns))
 	for p.rowCount = 0; ; p.rowCount++ {
 		if err := reader.ReadRow(values); errors.Is(err, io.EOF) {
@@ -176,6 +177,9 @@ func (p *portal) insertCopyRows(target *copyTarget, tracker *lineTracker) error 
 			return err
 		}
 		err := target.buildRow(&p.context, p.context.Session.(planner.SequenceSource), values, row)
+		if err == nil && !writer.LoadsDump {
+			err = p.context.CheckRowSize(countValueBytes(row))
+		}
 		if err == nil {
 			err = writer.InsertRow(target.table.Table, row)
 		}

@@ -18,6 +18,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
 	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
+	"ordex.invalid/ordex.git/internal/gateway/sql/jobs"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 	"ordex.invalid/ordex.git/internal/gateway/sql/sequence"
 )
@@ -65,7 +66,7 @@ func (p *portal) runImportCopy(node *pg.CopyStmt) error {
 		return err
 	}
 	p.isFinal = true
-	job, err := p.engine.services.Schemas.OpenImport(ctx, uint64(options.jobID))
+	job, err := p.engine.jobs.OpenImport(ctx, uint64(options.jobID))
 	if err != nil {
 		return err
 	}
@@ -87,7 +88,7 @@ func (p *portal) runImportCopy(node *pg.CopyStmt) error {
 		p.rowCount, err = job.AddSample(ctx, uint32(options.shardIndex), options.sampledRowCount, sample)
 		return err
 	}
-	part := ddl.ImportPart{
+	part := jobs.ImportPart{
 		ShardIndex: uint32(options.shardIndex), PartIndex: uint32(options.partIndex),
 		FileName: cmp.Or(options.fileName, "COPY "+job.Table.Name), LineOffset: options.lineOffset, IsRepeatable: !source.target.generatesValues(),
 	}
@@ -109,7 +110,7 @@ func (t *copyTarget) generatesValues() bool {
 	})
 }
 
-// importSource implements ddl.RowSource.
+// importSource implements jobs.RowSource.
 type importSource struct {
 	*copyformat.Reader
 	input       io.Reader

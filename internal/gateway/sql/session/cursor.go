@@ -1,6 +1,8 @@
 package session
 
 import (
+	"cmp"
+
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -28,6 +30,9 @@ func (p *portal) runDeclare(prepared *preparedStatement, node *pg.DeclareCursorS
 	plan, err := p.getExecutablePlan(prepared)
 	if err != nil {
 		return err
+	}
+	if changesRows(plan) {
+		return sqlerror.NewUnsupported("a cursor with data-modifying statements in WITH")
 	}
 	if isHoldable && len(plan.Locks) > 0 {
 		return sqlerror.NewUnsupported("a cursor WITH HOLD that locks rows")
@@ -69,9 +74,8 @@ func (p *portal) runDeclare(prepared *preparedStatement, node *pg.DeclareCursorS
 		p.portals.remove([]byte(node.Portalname))
 		return err
 	}
-	cursor.detachReader()
 	p.command = "DECLARE CURSOR"
-	return nil
+	return cursor.detachReader()
 }
 
 func (p *portal) runFetch(node *pg.FetchStmt) error {
@@ -89,10 +93,9 @@ func (p *portal) runFetch(node *pg.FetchStmt) error {
 	p.kind = kindRead
 	p.cursor, p.fetchCount = cursor, skipCount
 	if !cursor.isStarted {
-		if err := cursor.start(false); err != nil {
+		if err := cmp.Or(cursor.start(false), cursor.detachReader()); err != nil {
 			return err
 		}
-		cursor.detachReader()
 	}
 	if err := p.discardRows(); err != nil {
 		return err
@@ -123,7 +126,7 @@ func (p *portal) finishEarlierFetch(cursor *portal) (err error) {
 		cursor.fail()
 		return err
 	}
-	p.cursor, p.fetchCount, cursor.owedRowCount = cursor, cursor.owedRowCount, 0
+	p.cursor, p.fetchCount, cursor.unfetchedRowCount = cursor, cursor.unfetchedRowCount, 0
 	err = p.discardRows()
 	if err == nil {
 		p.cursor = nil

@@ -8,10 +8,11 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
 )
 
-// obsoleteDumpQuery is the first query of `ordex dump` of cdcf252, which sends no version, and knows only tables and indexes.
+// obsoleteDumpQuery is the first query of `ordex dump` of release 0.1, which sends no version, and knows only tables and indexes.
 const obsoleteDumpQuery = "SELECT name, definition FROM ordex_tables ORDER BY name"
 
 // checkDumpClient refuses the statement with the text if it starts a dump that would omit objects.
@@ -51,21 +52,32 @@ func (p *portal) listMutableChecks([]types.Datum) (rows [][]string, err error) {
 		}
 		definition, checks := table.SeparateChecks(names)
 		for _, check := range checks {
-			rows = append(rows, []string{schema.FormatVisibleName(table, table.Name), definition, catalog.QuoteName(check.Name), check.Expression})
+			rows = append(rows, []string{schema.FormatVisibleName(table, table.Name), definition, catalog.QuoteName(check.Name), table.FormatExpression(check.Expression)})
 			definition = ""
 		}
 	}
 	return rows, nil
 }
 
-// listSeparateCheckNames includes the constraints that d01c3c0 left unbindable, so that the table loads without them.
+// listSeparateCheckNames includes the constraints that release 0.2 left unbindable, and those that rows of 0.1 may fail,
+// so that the table loads without them.
 func listSeparateCheckNames(table *catalog.Table) (names []string) {
 	for _, check := range table.Checks {
 		reduced := *table
 		reduced.Checks = []catalog.Check{check}
-		if compiled, err := mutation.Compile(&reduced); err != nil || len(compiled.ListMutableChecks()) > 0 {
+		if compiled, err := mutation.Compile(&reduced); err != nil || check.MayRefuseStoredRows() || len(compiled.ListMutableChecks()) > 0 {
 			names = append(names, check.Name)
 		}
 	}
 	return names
 }
+
+// schemaHost is the functionHost of a schema statement. It implements ddl.QueryTextSource and ddl.TableLoader.
+type schemaHost struct {
+	functionHost
+	queryText string
+	load      *ddl.TableLoad
+}
+
+func (h schemaHost) GetQueryText() string         { return h.queryText }
+func (h schemaHost) GetTableLoad() *ddl.TableLoad { return h.load }

@@ -18,16 +18,22 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/exec"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/plan"
+	"ordex.invalid/ordex.git/internal/gateway/spill"
 	"ordex.invalid/ordex.git/internal/gateway/sql/activity"
 	"ordex.invalid/ordex.git/internal/gateway/sql/admission"
 	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
+	"ordex.invalid/ordex.git/internal/gateway/sql/jobs"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
 	"ordex.invalid/ordex.git/internal/gateway/sql/plancache"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
+	"ordex.invalid/ordex.git/internal/gateway/sql/publisher"
 	"ordex.invalid/ordex.git/internal/gateway/sql/sequence"
 	"ordex.invalid/ordex.git/internal/gateway/sql/statistics"
 	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
@@ -45,6 +51,7 @@ const (
 type Client interface {
 	exec.WaitObserver
 	activity.Connection
+	publisher.Connection
 	// IsSyncNext reports whether the next message that can affect the transaction is a Sync. If mayWait is
 	// set, it waits for that message unless the client has asked for output.
 	IsSyncNext(mayWait bool) bool
@@ -70,7 +77,6 @@ type Client interface {
 	// BeginCopyIn asks the client for COPY data, and returns it as a stream.
 	BeginCopyIn(format types.Format, columnCount int) (io.Reader, error)
 	BeginCopyOut(format types.Format, columnCount int)
-	SendCopyData(data []byte) (isFull bool)
 	EndCopyOut()
 }
 
@@ -91,8 +97,10 @@ type Config struct {
 	// PoolBytes is the memory that all queries, transactions and COPY streams share (P4).
 	PoolBytes      int64
 	PlanCacheBytes int
-	// MaxActiveQueryCount is the concurrency above which a lasting load is refused. Zero or less refuses none.
-	MaxActiveQueryCount int
+	// TempDirectory receives the rows that exceed the budget of a statement.
+	TempDirectory *spill.Directory
+	// MaxActiveQueryCount and CoreCount are for admission.Config.
+	MaxActiveQueryCount, CoreCount int
 	// SlowQueryThreshold is the duration above which a statement is logged. Zero or less logs none.
 	SlowQueryThreshold time.Duration
 }
@@ -102,8 +110,10 @@ type Engine struct {
 	config    Config
 	services  transaction.Services
 	pool      *exec.MemoryPool
+	workers   *exec.WorkerPool
 	plans     *plancache.Cache[*compiledPlan]
 	sequences *sequence.Cache
+	jobs      *jobs.Manager
 	admission *admission.Controller
 	registry  *activity.Registry
 }
@@ -114,7 +124,11 @@ type compiledPlan struct {
 	id      uint64
 	program *exec.Program
 	// target is the table of an INSERT, UPDATE or DELETE, and otherwise nil.
-	target *mutation.Table
+	target           *mutation.Table
+	singleRowKind    storepb.WriteKind
+	waitsOnlyForRows bool
+	// parts is parallel to the Parts of the statement, with nil for the statement itself.
+	parts []*compiledPlan
 	// counters is set by the first execution.
 	counters atomic.Pointer[activity.StatementCounters]
 }
@@ -124,10 +138,17 @@ type cachedPlan = plancache.Plan[*compiledPlan]
 var lastPlanID atomic.Uint64
 
 func compilePlan(statement *planner.Statement) (compiled *compiledPlan, err error) {
-	compiled = &compiledPlan{id: lastPlanID.Add(1)}
+	compiled = &compiledPlan{id: lastPlanID.Add(1), singleRowKind: findSingleRowKind(statement)}
+	compiled.waitsOnlyForRows = statement.Parts == nil && len(statement.Locks) > 0 && !plan.ContainsExpression(statement.Plan.Steps, expr.IsVolatile)
 	compiled.program, err = exec.Compile(statement.Plan)
 	if err == nil && statement.Mutation != nil {
 		compiled.target, err = mutation.Compile(statement.Mutation.Table)
+	}
+	compiled.parts = make([]*compiledPlan, len(statement.Parts))
+	for index, part := range statement.Parts {
+		if err == nil && part.Statement != statement {
+			compiled.parts[index], err = compilePlan(part.Statement)
+		}
 	}
 	return compiled, err
 }
@@ -136,13 +157,16 @@ func compilePlan(statement *planner.Statement) (compiled *compiledPlan, err erro
 func NewEngine(client *kv.Client, config Config) *Engine {
 	pool, estimates := exec.NewMemoryPool(config.PoolBytes), statistics.NewCache()
 	schemas := ddl.NewManager(client, pool)
-	plans := plancache.New(config.PlanCacheBytes, estimates, compilePlan)
-	plans.UsesLegacyRules = schemas.UsesLegacyRules
 	return &Engine{
-		config: config, pool: pool, plans: plans,
+		config: config, pool: pool, workers: exec.NewWorkerPool(config.CoreCount), plans: plancache.New(config.PlanCacheBytes, estimates, compilePlan),
 		services:  transaction.Services{Client: client, Pool: pool, Schemas: schemas, Estimates: estimates},
 		sequences: sequence.NewCache(client, schemas.DecodeCatalog),
-		admission: admission.NewController(config.MaxActiveQueryCount), registry: activity.NewRegistry(client),
+		jobs:      jobs.NewManager(client, pool, schemas),
+		admission: admission.NewController(admission.Config{
+			MaxActiveCount: config.MaxActiveQueryCount, CoreCount: config.CoreCount,
+			MemoryWaits: pool.GetShortStatementWaits(), StoreWaits: client.GetStoreWaits(), CommitWaits: client.GetCommitWaits(),
+		}),
+		registry: activity.NewRegistry(client),
 	}
 }
 
@@ -153,9 +177,15 @@ func (e *Engine) GetRegistry() *activity.Registry { return e.registry }
 func (e *Engine) GetMemoryPool() *exec.MemoryPool { return e.pool }
 
 // RunCleanup removes what the jobs and schema changes of dead gateways left, until ctx ends.
-func (e *Engine) RunCleanup(ctx context.Context) { e.services.Schemas.RunCleanup(ctx) }
+func (e *Engine) RunCleanup(ctx context.Context) { e.jobs.RunCleanup(ctx) }
+
+// RunArchiving runs the continuous backups that no other gateway runs, until ctx ends.
+func (e *Engine) RunArchiving(ctx context.Context) { e.jobs.RunArchiving(ctx) }
 
 // RunSampling keeps the planner's estimates current, until ctx ends.
 func (e *Engine) RunSampling(ctx context.Context) {
 	e.services.Estimates.Run(ctx, e.services.Client, e.pool, e.services.Schemas.LoadCatalog)
 }
+
+// RunMigration stores the definitions of earlier releases in the current form, until ctx ends.
+func (e *Engine) RunMigration(ctx context.Context) { e.jobs.RunMigration(ctx) }

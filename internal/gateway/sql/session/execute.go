@@ -1,9 +1,7 @@
 package session
 
 import (
-	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -11,18 +9,11 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types/datetime"
 	"ordex.invalid/ordex.git/internal/gateway/exec"
-	"ordex.invalid/ordex.git/internal/gateway/kv"
-	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
 )
 
 const (
-	// maxAttemptCount bounds the automatic retries of a statement. From the second retry on, each
-	// waits a random time below a limit that doubles from minRetryDelay up to maxRetryDelay.
-	maxAttemptCount = 200
-	minRetryDelay   = 500 * time.Microsecond
-	maxRetryDelay   = 64 * time.Millisecond
 	// maxReusedStatementCount is the longest list of parsed statements that a session keeps for reuse.
 	maxReusedStatementCount = 16
 )
@@ -46,6 +37,9 @@ func (p *portal) execute(maxRowCount int64, isSyncNext bool) (err error) {
 		p.transaction.BeginStatement()
 		err = p.run(maxRowCount, isSyncNext)
 		p.transaction.EndStatement()
+		if p.slots != nil {
+			err = p.slots.EndStatement(p.getContext(), err)
+		}
 	}
 	p.backend.EndStatement()
 	p.recordStatement(err)
@@ -69,91 +63,35 @@ func (p *portal) run(maxRowCount int64, isSyncNext bool) (err error) {
 	return err
 }
 
-// startAdmitted is start under admission control, which applies to a transaction's first query.
-func (p *portal) startAdmitted(isLast bool) error {
-	if p.transaction.IsSnapshotUsed() || !p.prepared.isQuery {
-		return p.start(isLast)
-	}
-	p.result = result{}
-	return p.engine.admission.Run(p.backend.GetStartTime(), func() error { return p.start(isLast) })
-}
-
-// start runs the statement up to its first row, which includes all of its writes, and retries a
-// transaction that it began. isLast reports that it ends an implicit transaction.
-func (p *portal) start(isLast bool) error {
-	p.markStarted()
-	isFirst, initialSettings := !p.transaction.IsSnapshotUsed(), p.settings.GetSavepoint()
-	for attemptCount := 1; ; attemptCount++ {
-		err := p.startWithRestarts(isLast)
-		if err == nil {
-			return nil
-		}
-		isRetryable := sqlerror.HasCode(err, pgerrcode.SerializationFailure) && !errors.Is(err, errParameterTypesChanged)
-		if !isFirst || p.isFinal || attemptCount == maxAttemptCount || !isRetryable {
-			return err
-		}
-		retryCount.Inc()
-		p.settings.RollBackTo(initialSettings)
-		p.transaction.RestoreAdvisoryCounts()
-		p.releaseResult()
-		p.transaction.ReleaseSnapshot()
-		if attemptCount > 1 {
-			time.Sleep(rand.N(min(minRetryDelay<<min(attemptCount, 10), maxRetryDelay)))
-		}
-		if err := p.backend.GetCancellation(); err != nil {
-			return err
-		}
-	}
-}
-
 func (p *portal) markStarted() {
 	p.isStarted = true
 	p.context.Environment = p.settings.Current.NewEnvironment(p.transaction.GetStartTime())
 	p.context.StatementTime = max(p.context.TransactionTime, datetime.ConvertFromTime(p.backend.GetStartTime()))
 }
 
-// startWithRestarts repeats the statement, within its transaction, for as long as its writes or a setval ask for that.
-// Each restart follows another transaction's progress, so their number needs no limit.
-func (p *portal) startWithRestarts(isLast bool) error {
-	initialSettings := p.settings.GetSavepoint()
-	for {
-		p.result = result{rowCount: NoRowCount}
-		// An earlier attempt may have called set_config.
-		p.context.Environment = p.settings.Current.NewEnvironment(p.context.TransactionTime)
-		err := p.startStatement(p.prepared, isLast)
-		if err == nil && p.columns != nil && p.prepared.isDescribed && !p.prepared.isQuery && !haveSameTypes(p.columns, p.prepared.columns) {
-			return errResultTypeChanged
-		}
-		if err == nil && !p.isInternal {
-			err = p.transaction.EnforceForeignKeys(p.getContext())
-		}
-		if err == nil && isLast && p.transaction.GetStatus() == transaction.StatusIdle && p.transaction.HasChanges() && p.query == nil && p.cursor == nil {
-			p.portals.closeOthers(p)
-			err = p.transaction.CommitChanges(p.getContext())
-			p.isCommitted = err == nil
-		}
-		isOutdatedRead := errors.Is(err, ddl.ErrOutdatedAssignment) && p.prepared.isQuery && p.kind == kindRead && !p.isInternal && p.transaction.MayChangeSnapshot()
-		if !isOutdatedRead && !errors.Is(err, kv.ErrRestartStatement) {
-			return err
-		}
-		p.releaseResult()
-		p.settings.RollBackTo(initialSettings)
-		if !p.isInternal {
-			p.transaction.RestoreAdvisoryCounts()
-		}
-		restart := p.transaction.RestartStatement
-		if isOutdatedRead {
-			restart = p.transaction.RenewSnapshot
-		}
-		if err := restart(p.getContext()); err != nil {
-			return err
-		}
+// runAttempt runs the statement once, up to its first row, with its foreign keys and, if it is the last, the commit.
+func (p *portal) runAttempt(isLast bool) error {
+	err := p.startStatement(p.prepared, isLast)
+	if err == nil && p.columns != nil && p.prepared.isDescribed && !p.prepared.isQuery && !haveSameTypes(p.columns, p.prepared.columns) {
+		return errResultTypeChanged
 	}
+	if err == nil && !p.isInternal {
+		err = p.transaction.EnforceForeignKeys(p.getContext())
+	}
+	if err == nil && isLast && p.transaction.GetStatus() == transaction.StatusIdle && p.transaction.HasChanges() && p.query == nil && p.cursor == nil {
+		p.portals.closeOthers(p)
+		err = p.transaction.CommitChanges(p.getContext())
+		p.isCommitted = err == nil
+	}
+	return err
 }
 
 func (p *portal) startStatement(prepared *preparedStatement, isLast bool) error {
 	if !prepared.isQuery {
 		return p.startUtility(prepared, isLast)
+	}
+	if err := p.transaction.PrepareSerializable(p.getContext(), prepared.text); err != nil {
+		return err
 	}
 	if !p.transaction.HasSnapshot() {
 		return p.startFirstQuery(prepared, isLast)
@@ -175,16 +113,14 @@ func (p *portal) runToFirstRow(plan *cachedPlan, isLast bool) error {
 
 // getExecutablePlan returns the plan of the statement's query, and completes the portal's parameters for it.
 func (p *portal) getExecutablePlan(prepared *preparedStatement) (*cachedPlan, error) {
-	plan, err := p.statements.getPlan(prepared, &p.planMemory)
+	plan, err := p.statements.getPlanAfterLocks(prepared, &p.planMemory, func(plan *cachedPlan) (bool, error) {
+		if p.isInternal {
+			return false, nil
+		}
+		return p.transaction.LockReadTables(p.getContext(), plan.Statement)
+	})
 	if err != nil {
 		return nil, err
-	}
-	if !p.isInternal {
-		if hasLocked, err := p.transaction.LockReferencedTables(p.getContext(), plan.Statement); err != nil {
-			return nil, err
-		} else if hasLocked {
-			return p.getExecutablePlan(prepared)
-		}
 	}
 	if len(plan.ParameterTypes) > p.parameterCount {
 		return nil, sqlerror.Newf(pgerrcode.UndefinedParameter, "there is no parameter $%d", len(plan.ParameterTypes))
@@ -204,6 +140,9 @@ func (p *portal) getExecutablePlan(prepared *preparedStatement) (*cachedPlan, er
 		if err != nil {
 			return nil, err
 		}
+	}
+	if plan.SystemObjects != nil {
+		p.context.Identifiers = plan.SystemObjects.NewResolver(p.transaction.GetPrincipal())
 	}
 	plan, err = plan.Specialize(&p.context, &p.planMemory)
 	if err != nil {
@@ -229,9 +168,13 @@ func (p *portal) startQuery(plan *cachedPlan, isLast bool) (err error) {
 	return p.runWrites(plan, p.columns != nil, isLast)
 }
 
-func isWriting(plan *cachedPlan) bool { return plan.Mutation != nil || len(plan.Locks) > 0 }
+func isWriting(plan *cachedPlan) bool   { return changesRows(plan) || len(plan.Locks) > 0 }
+func changesRows(plan *cachedPlan) bool { return plan.Mutation != nil || plan.Parts != nil }
 
 func (p *portal) openQuery(plan *cachedPlan, isAnalyzed bool) (*exec.Query, error) {
+	if plan.UnpopulatedViewError != nil {
+		return nil, plan.UnpopulatedViewError
+	}
 	if err := p.transaction.UseSnapshot(p.getContext()); err != nil {
 		return nil, err
 	}
@@ -243,16 +186,23 @@ func (p *portal) openQuery(plan *cachedPlan, isAnalyzed bool) (*exec.Query, erro
 	if isWriting(plan) && !p.isInternal {
 		p.portals.startOthers(p)
 	}
+	return plan.Compiled.program.Start(p.getContext(), p.getQueryOptions(isWriting(plan), isAnalyzed))
+}
+
+func (p *portal) getQueryOptions(isWriting, isAnalyzed bool) exec.Options {
 	values := p.settings.Current
 	options := exec.Options{
 		Reader: p.transaction.GetReader(), Context: &p.context, Pool: p.engine.pool, BudgetBytes: values.MemoryBudgetBytes,
 		MaxBatchRows: values.MaxBatchRows, Analyze: isAnalyzed, OutputBytes: p.GetOutputLimitBytes(), WaitObserver: p.client,
+		TempDirectory: p.engine.config.TempDirectory, TempFileLimitBytes: values.TempFileLimitBytes,
 	}
-	if isWriting(plan) {
+	if isWriting {
 		// The other half is for held rows.
 		options.BudgetBytes /= 2
+	} else if !p.isInternal {
+		options.Workers = p.engine.workers
 	}
-	return plan.Compiled.program.Start(p.getContext(), options)
+	return options
 }
 
 func (p *portal) sendResult(maxRowCount int64) error {
@@ -271,7 +221,9 @@ func (p *portal) sendResult(maxRowCount int64) error {
 			if err := p.admitClientWait(); err != nil {
 				return err
 			}
-			p.detachReader()
+			if err := p.detachReader(); err != nil {
+				return err
+			}
 			p.client.SendSuspension()
 			return nil
 		}

@@ -90,9 +90,8 @@ func (p *portal) runExplain(prepared *preparedStatement, node *pg.ExplainStmt, i
 		explanation = query.GetExplanation(options.hasEstimates)
 		explanation.Milliseconds = duration.Seconds() * 1000
 	}
-	if plan.Mutation != nil {
-		explanation.Operation = mutationNames[plan.Kind] + " on " + plan.Mutation.Table.Name
-	}
+	explanation.Operation = p.describeMutation(plan.Statement)
+	p.explainParts(plan, &explanation, options.hasEstimates)
 	p.command, p.rowCount = "EXPLAIN", NoRowCount
 	p.columns = options.getColumns()
 	if !options.isJSON {
@@ -108,13 +107,34 @@ func (p *portal) runExplain(prepared *preparedStatement, node *pg.ExplainStmt, i
 	return p.holdTextRows(strings.TrimSpace(text.String()))
 }
 
+// describeMutation returns "" for a statement without a Mutation.
+func (p *portal) describeMutation(statement *planner.Statement) string {
+	if statement.Mutation == nil {
+		return ""
+	}
+	return mutationNames[statement.Kind] + " on " + statement.Mutation.Table.Name + p.describeEscrowLock(statement.Mutation.Escrow)
+}
+
+// describeEscrowLock says which lock an update of an escrow column takes. update may be nil.
+func (p *portal) describeEscrowLock(update *planner.Escrow) string {
+	switch {
+	case update == nil:
+		return ""
+	case update.IneligibilityReason != "":
+		return " (row lock: " + update.IneligibilityReason + ")"
+	case !p.transaction.IsReadCommitted():
+		return " (row lock: the isolation level is above READ COMMITTED)"
+	}
+	return " (escrow)"
+}
+
 // analyzeQuery runs plan, discards its rows and returns the closed query.
 func (p *portal) analyzeQuery(plan *cachedPlan, isLast bool) (*exec.Query, error) {
 	query, err := p.openQuery(plan, true)
 	if err != nil {
 		return nil, err
 	}
-	p.query = query
+	p.query, p.analyzedParts = query, map[*planner.Part]*exec.Query{}
 	if isWriting(plan) {
 		err = p.runWrites(plan, false, isLast)
 	} else {

@@ -23,8 +23,7 @@ func (s *portalSet) RunStatement(statement foreignkey.Statement) (rows [][]types
 	}
 	p.prepared.declaredTypes, p.context.Parameters = statement.ParameterTypes, statement.Parameters
 	p.prepared.skipsAuthorization = true
-	p.markStarted()
-	if err := p.startWithRestarts(false); err != nil {
+	if err := p.start(false); err != nil {
 		return nil, err
 	}
 	for {

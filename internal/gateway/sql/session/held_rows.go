@@ -14,6 +14,8 @@ type heldRows struct {
 	// sizeBytes is the size of all rows so far, and of other state that is charged with them.
 	sizeBytes int
 	memory    exec.Reservation
+	// overflow, unless nil, has the rows that follow those of rows.
+	overflow *heldRowOverflow
 }
 
 // chargeHeldBytes counts byteCount against the half of the budget that a statement may hold. SHOW and
@@ -32,11 +34,18 @@ func (p *portal) chargeHeldBytes(byteCount int) error {
 func (p *portal) holdRow(row []types.Datum) error {
 	const sliceHeaderBytes = 24
 	byteCount := countValueBytes(row)
-	if err := p.chargeHeldBytes(sliceHeaderBytes + len(row)*types.DatumSize + byteCount); err != nil {
-		return err
-	}
 	// The row is sent after the commit, when the statement can no longer be refused.
 	if err := p.client.ReserveOutput(p.estimateOutputBytes(row)); err != nil {
+		return err
+	}
+	rowBytes := sliceHeaderBytes + len(row)*types.DatumSize + byteCount
+	if p.held.overflow == nil && p.held.sizeBytes+rowBytes > max(p.settings.Current.MemoryBudgetBytes/4, exec.ReservationStepBytes) {
+		p.held.overflow = newHeldRowOverflow(p.components)
+	}
+	if p.held.overflow != nil {
+		return p.held.overflow.appendRow(row)
+	}
+	if err := p.chargeHeldBytes(rowBytes); err != nil {
 		return err
 	}
 	copied, arena := make([]types.Datum, len(row)), make([]byte, 0, byteCount)
@@ -59,5 +68,8 @@ func (p *portal) holdTextRows(lines ...string) error {
 
 func (h *heldRows) release(pool *exec.MemoryPool) {
 	h.memory.Release(pool)
-	h.rows, h.sizeBytes = nil, 0
+	if h.overflow != nil {
+		h.overflow.close()
+	}
+	h.rows, h.sizeBytes, h.overflow = nil, 0, nil
 }

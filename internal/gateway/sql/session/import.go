@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -12,13 +13,13 @@ import (
 func (p *portal) joinImport(arguments []types.Datum) ([][]string, error) {
 	table, err := p.resolveTableArgument(arguments[0])
 	if err == nil {
-		err = p.transaction.UseSnapshot(p.getContext())
+		err = cmp.Or(table.CheckNotMaterialized("import into"), p.transaction.UseSnapshot(p.getContext()))
 	}
 	if err != nil {
 		return nil, err
 	}
 	shard := &bulkpb.Shard{PartCount: uint32(arguments[3].Int()), Fingerprint: string(arguments[4].Bytes())}
-	jobID, err := p.engine.services.Schemas.JoinImport(p.getContext(), p.transaction.GetReader(), table,
+	jobID, err := p.engine.jobs.JoinImport(p.getContext(), p.transaction.GetReader(), table,
 		uint32(arguments[1].Int()), uint32(arguments[2].Int()), shard, p.settings.Current.Get)
 	return formatRow(jobID), err
 }
@@ -26,7 +27,7 @@ func (p *portal) joinImport(arguments []types.Datum) ([][]string, error) {
 // getImportStatus takes a job ID and a shard's index.
 func (p *portal) getImportStatus(arguments []types.Datum) ([][]string, error) {
 	ctx, shardIndex := p.getContext(), uint32(arguments[1].Int())
-	job, err := p.engine.services.Schemas.OpenImport(ctx, uint64(arguments[0].Int()))
+	job, err := p.engine.jobs.OpenImport(ctx, uint64(arguments[0].Int()))
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +43,7 @@ func (p *portal) getImportStatus(arguments []types.Datum) ([][]string, error) {
 
 // claimImportPart takes a job ID.
 func (p *portal) claimImportPart(arguments []types.Datum) ([][]string, error) {
-	job, err := p.engine.services.Schemas.OpenImport(p.getContext(), uint64(arguments[0].Int()))
+	job, err := p.engine.jobs.OpenImport(p.getContext(), uint64(arguments[0].Int()))
 	if err != nil {
 		return nil, err
 	}
@@ -52,11 +53,11 @@ func (p *portal) claimImportPart(arguments []types.Datum) ([][]string, error) {
 
 // advanceImport takes a job ID.
 func (p *portal) advanceImport(arguments []types.Datum) ([][]string, error) {
-	job, err := p.engine.services.Schemas.OpenImport(p.getContext(), uint64(arguments[0].Int()))
+	job, err := p.engine.jobs.OpenImport(p.getContext(), uint64(arguments[0].Int()))
 	if err != nil {
 		return nil, err
 	}
-	return formatRow(job.Status.Id), job.Advance(p.transaction.GuardCommits(p.getContext()), p.transaction.ValidateImportedTable)
+	return formatRow(job.Status.Id), job.Advance(p.transaction.GuardCommits(p.getContext()), p.transaction)
 }
 
 // cancelImport takes a table name. It returns no row if the table has no open import.
@@ -65,7 +66,7 @@ func (p *portal) cancelImport(arguments []types.Datum) ([][]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	jobID, err := p.engine.services.Schemas.CancelImport(p.getContext(), table)
+	jobID, err := p.engine.jobs.CancelImport(p.getContext(), table)
 	if jobID == 0 {
 		return nil, err
 	}

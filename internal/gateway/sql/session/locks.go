@@ -2,9 +2,11 @@ package session
 
 import (
 	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 )
@@ -49,4 +51,12 @@ func (h functionHost) ListLocks() ([]*metapb.LockStatus, error) {
 
 func (h functionHost) ListBlockers(processID int32) ([]int32, error) {
 	return h.engine.registry.ListBlockers(h.backend, processID)
+}
+
+func (p *portal) runLockTable(node *pg.LockStmt, isLast bool) error {
+	p.command = "LOCK TABLE"
+	if isLast && !p.transaction.IsSnapshotUsed() && !p.transaction.HasEarlierLocks() {
+		return sqlerror.New(pgerrcode.NoActiveSQLTransaction, "LOCK TABLE can only be used in transaction blocks")
+	}
+	return p.transaction.LockTables(p.getContext(), node)
 }

@@ -18,12 +18,12 @@ const (
 	freeStateBytes     = 8 << 10
 	// maxSmallStatementBytes is the largest text or plan that has exec.PrioritySmall.
 	maxSmallStatementBytes = 256 << 10
-	// maxBriefOutputBytes is the output after which a statement counts as waiting for its client.
-	maxBriefOutputBytes = 1 << 20
+	// maxShortStatementOutputBytes is the output after which a statement counts as waiting for its client.
+	maxShortStatementOutputBytes = 1 << 20
 	// OutputBytesPerValueByte covers the hexadecimal form of a value, and a copy of it for an interrupted write.
 	OutputBytesPerValueByte = 3
-	// Computed values may take valueBytesPerBudgetByte times the budget, and always enough to process a stored row.
-	valueBytesPerBudgetByte, minValueLimitBytes = 8, 32 << 20
+	// valueBytesPerBudgetByte bounds the working memory of functions, which reserve several copies of their arguments.
+	valueBytesPerBudgetByte = 8
 )
 
 // statementMemory is the reservation of a running statement for one purpose. It implements expr.Memory.
@@ -51,7 +51,7 @@ func (c *components) newPlanMemory() statementMemory {
 
 func (c *components) newValueMemory() statementMemory {
 	return statementMemory{
-		owner: c, maxSmallBytes: c.engine.pool.GetBriefBytes(), smallPriority: exec.PriorityBrief, largePriority: exec.PriorityOrdinary,
+		owner: c, maxSmallBytes: c.engine.pool.GetShortStatementBytes(), smallPriority: exec.PriorityShortStatement, largePriority: exec.PriorityOrdinary,
 		followsBudget: true,
 	}
 }
@@ -67,7 +67,7 @@ func (m *statementMemory) ReserveTotal(totalBytes int) error {
 	if totalBytes == 0 {
 		return nil
 	}
-	if budgetBytes := m.owner.settings.Current.MemoryBudgetBytes; m.followsBudget && totalBytes > minValueLimitBytes && totalBytes/valueBytesPerBudgetByte > budgetBytes {
+	if budgetBytes := m.owner.settings.Current.MemoryBudgetBytes; m.followsBudget && totalBytes/valueBytesPerBudgetByte > budgetBytes {
 		return sqlerror.Newf(pgerrcode.OutOfMemory,
 			"computed values of %d bytes exceed %d times ordex.query_memory_budget (%d bytes)", totalBytes, valueBytesPerBudgetByte, budgetBytes).
 			WithHint("Raise ordex.query_memory_budget.")
@@ -77,6 +77,15 @@ func (m *statementMemory) ReserveTotal(totalBytes int) error {
 		priority = m.largePriority
 	}
 	return m.reservation.GrowWith(m.owner.getContext(), m.owner.engine.pool, priority, totalBytes)
+}
+
+// CheckRowSize implements expr.Context.CheckRowSize.
+func (m *statementMemory) CheckRowSize(byteCount int) error {
+	if budgetBytes := m.owner.settings.Current.MemoryBudgetBytes; byteCount > budgetBytes {
+		return sqlerror.Newf(pgerrcode.OutOfMemory, "a row or value of at least %d bytes exceeds ordex.query_memory_budget (%d bytes)", byteCount, budgetBytes).
+			WithHint("Raise ordex.query_memory_budget.")
+	}
+	return nil
 }
 
 func (m *statementMemory) release() { m.reservation.Release(m.owner.engine.pool) }
@@ -106,7 +115,7 @@ func (p *portal) admitClientWait() error {
 // flushRows sends the buffered rows. A short result that the socket takes at once does not wait for the client.
 func (p *portal) flushRows() error {
 	if !p.mayWaitForClient {
-		byteCount, isSent := p.client.TryFlush(maxBriefOutputBytes - p.sentBytes)
+		byteCount, isSent := p.client.TryFlush(maxShortStatementOutputBytes - p.sentBytes)
 		p.sentBytes += byteCount
 		if isSent {
 			return nil

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"github.com/jackc/pgerrcode"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -33,3 +34,10 @@ var (
 		Name: "ordex_gateway_statement_retries_total", Help: "Statements run again after a write conflict.",
 	})
 )
+
+// A rate lacks the increments before the first sample, so the series that alerts use start at 0.
+func init() {
+	for _, code := range []string{pgerrcode.InsufficientResources, pgerrcode.DiskFull, pgerrcode.SystemError} {
+		errorCounts.WithLabelValues(code)
+	}
+}

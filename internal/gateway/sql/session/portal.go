@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -49,7 +50,9 @@ type portal struct {
 	// openTime is set for a named portal.
 	openTime time.Time
 	// isInternal marks a statement that enforces a foreign key. Its own changes join those of the client's.
-	isInternal              bool
+	isInternal bool
+	// doDepth counts the DO statements inside which the portal runs.
+	doDepth                 int
 	planMemory, valueMemory statementMemory
 	// sizeBytes is the part of the session's state that a named portal is charged.
 	sizeBytes int
@@ -64,6 +67,8 @@ type result struct {
 	firstRow []types.Datum
 	held     heldRows
 	query    *exec.Query
+	// analyzedParts is nil unless EXPLAIN ANALYZE collects the queries of the parts in it.
+	analyzedParts map[*planner.Part]*exec.Query
 	// reader is that of query, once the transaction has gone on with another.
 	reader *kv.Reader
 	// queryRead is the transaction's GetQueryRead for query.
@@ -71,8 +76,8 @@ type result struct {
 	// cursor is the portal from which a FETCH takes up to fetchCount rows.
 	cursor     *portal
 	fetchCount int64
-	// owedRowCount is what remains of the count of a FETCH that was closed before its last row. The cursor skips these rows.
-	owedRowCount int64
+	// unfetchedRowCount is what remains of the count of a FETCH that was closed before its last row. The cursor skips these rows.
+	unfetchedRowCount int64
 	// position is the number of rows that the portal has given, plus 1 once it has found their end.
 	position   int64
 	isAtEnd    bool
@@ -114,7 +119,7 @@ func (p *portal) close() {
 		return
 	}
 	if p.cursor != nil && p.fetchCount > 0 {
-		p.cursor.owedRowCount = p.fetchCount
+		p.cursor.unfetchedRowCount = p.fetchCount
 	}
 	p.releaseResult()
 	p.prepared = nil
@@ -164,6 +169,8 @@ func (p *portal) takeRow() (row []types.Datum, err error) {
 	case len(p.held.rows) > 0:
 		row, p.held.rows = p.held.rows[0], p.held.rows[1:]
 		return row, nil
+	case p.held.overflow.hasUnreadRow():
+		return p.held.overflow.readRow()
 	case p.query != nil:
 		if p.reader != nil {
 			defer p.transaction.SetQueryRead(p.transaction.GetQueryRead())
@@ -191,14 +198,19 @@ func (p *portal) takeRow() (row []types.Datum, err error) {
 // startIfBound starts a read that has been bound and not yet executed.
 func (p *portal) startIfBound() {
 	if prepared := p.prepared; prepared != nil && !p.isStarted && prepared.isQuery && !prepared.isWriting {
-		p.finalError = p.start(false)
-		p.detachReader()
+		p.finalError = cmp.Or(p.start(false), p.detachReader())
 	}
 }
 
 // detachReader lets the portal's query, if it has one, go on at its snapshot while other statements run.
-func (p *portal) detachReader() {
-	if p.query != nil && p.reader == nil {
-		p.reader = p.transaction.DetachReader()
+func (p *portal) detachReader() error {
+	if p.query == nil || p.reader != nil {
+		return nil
 	}
+	if err := p.transaction.LogWrites(p.getContext()); err != nil {
+		p.fail()
+		return err
+	}
+	p.reader = p.transaction.DetachReader()
+	return nil
 }

@@ -126,6 +126,12 @@ func (s *portalSet) closeSelected(isSelected func(*portal) bool) {
 // startOthers precedes a write by current, which the portals that are already bound must not see.
 func (s *portalSet) startOthers(current *portal) { s.visitOthers(current, (*portal).startIfBound) }
 
+// hasBoundOthers reports whether another portal than current has yet to start.
+func (s *portalSet) hasBoundOthers(current *portal) (isFound bool) {
+	s.visitOthers(current, func(p *portal) { isFound = isFound || p.prepared != nil && !p.isStarted })
+	return isFound
+}
+
 func (s *portalSet) visitOthers(current *portal, visit func(*portal)) {
 	if current != &s.unnamed {
 		visit(&s.unnamed)

@@ -46,6 +46,8 @@ type preparedStatement struct {
 	sizeBytes int
 
 	declaredTypes []types.Type
+	// variableNames is planner.Options.VariableNames for innerQuery.
+	variableNames [][]string
 	// isDescribed reports that the client may rely on parameterTypes and columns. They were derived
 	// from the plan with describedPlanID, if that is not 0, and so were isWriting and isMutation.
 	isDescribed     bool
@@ -59,9 +61,6 @@ type preparedStatement struct {
 	hasHiddenTypes bool
 	// columns is nil if the statement returns no rows.
 	columns []planner.ResultColumn
-	// predatesUpgrade reports that columns are those of cluster version 2. hasLegacySyntax is set once the cached plan
-	// has others, and makes the statement use innerPlan.
-	predatesUpgrade, hasLegacySyntax bool
 }
 
 // initialize sets p to statement, which is part of text.
@@ -142,15 +141,15 @@ func (s *statementSet) checkNotFailed(prepared *preparedStatement) error {
 }
 
 func (s *statementSet) describe(prepared *preparedStatement) (err error) {
-	prepared.parameterTypes, prepared.predatesUpgrade = prepared.declaredTypes, s.engine.services.Schemas.UsesLegacyRules()
+	prepared.parameterTypes = prepared.declaredTypes
 	if prepared.isQuery || prepared.innerQuery != nil {
 		memory := s.newPlanMemory()
 		defer memory.release()
-		plan, err := s.getPlanAfterSchemaChanges(prepared, &memory)
+		plan, err := s.getPlanAfterLocks(prepared, &memory, s.waitForSchemaChange)
 		if err != nil {
 			return err
 		}
-		prepared.describedPlanID, prepared.isWriting, prepared.isMutation = plan.Compiled.id, isWriting(plan), plan.Mutation != nil
+		prepared.describedPlanID, prepared.isWriting, prepared.isMutation = plan.Compiled.id, isWriting(plan), changesRows(plan)
 		prepared.parameterTypes = plan.ParameterTypes
 		if len(plan.ParameterTypes) > 0 {
 			prepared.transactionNumber, prepared.typeChangeCount = s.transaction.GetNumber(), s.transaction.CountTypeChanges()
@@ -175,6 +174,17 @@ func getResultColumns(statement *planner.Statement) []planner.ResultColumn {
 	return nil
 }
 
+// getPlanAfterLocks plans the statement until waitForLock reports false. A table lock may bring a new catalog.
+func (s *statementSet) getPlanAfterLocks(prepared *preparedStatement, memory expr.Memory, waitForLock func(*cachedPlan) (bool, error)) (plan *cachedPlan, err error) {
+	for hasWaited := true; hasWaited && err == nil; {
+		plan, err = s.getPlan(prepared, memory)
+		if err == nil {
+			hasWaited, err = waitForLock(plan)
+		}
+	}
+	return plan, err
+}
+
 // getPlan returns the plan of the statement's query under the transaction's catalog.
 func (s *statementSet) getPlan(prepared *preparedStatement, memory expr.Memory) (plan *cachedPlan, err error) {
 	schema, err := s.transaction.GetCatalog(s.getContext())
@@ -184,7 +194,7 @@ func (s *statementSet) getPlan(prepared *preparedStatement, memory expr.Memory) 
 	if err != nil {
 		return nil, err
 	}
-	if prepared.innerQuery == nil && !prepared.hasLegacySyntax {
+	if prepared.innerQuery == nil {
 		plan, err = prepared.cached.GetPlan(schema, prepared.declaredTypes, memory)
 	} else {
 		plan, err = s.getInnerPlan(prepared, schema, memory)
@@ -211,10 +221,6 @@ func (s *statementSet) getPlan(prepared *preparedStatement, memory expr.Memory) 
 		return s.getPlan(prepared, memory)
 	}
 	if !keepsParameterTypes || prepared.isQuery && !haveSameTypes(plan.Columns, prepared.columns) {
-		if prepared.predatesUpgrade && !prepared.hasLegacySyntax {
-			prepared.hasLegacySyntax, prepared.innerPlan = true, weak.Pointer[cachedPlan]{}
-			return s.getPlan(prepared, memory)
-		}
 		return nil, errResultTypeChanged
 	}
 	prepared.describedPlanID, prepared.parameterTypes = plan.Compiled.id, plan.ParameterTypes
@@ -230,17 +236,11 @@ func (s *statementSet) getInnerPlan(p *preparedStatement, schema *catalog.Catalo
 		return plan, nil
 	}
 	query := p.innerQuery
-	if query == nil {
-		statements, err := parser.Parse(p.cached.Text)
-		if err != nil {
-			return nil, err
-		}
-		query = statements[0].Node
-	}
-	if !parser.IsPlannable(query) {
+	// REFRESH is its own query.
+	if !parser.IsPlannable(query) && query != p.utility {
 		return nil, newUnsupportedStatementError(query)
 	}
-	options := planner.Options{ParameterTypes: p.declaredTypes, Memory: memory, HasLegacySyntax: p.hasLegacySyntax}
+	options := planner.Options{ParameterTypes: p.declaredTypes, VariableNames: p.variableNames, Memory: memory}
 	plan, err := s.engine.plans.BuildPlan(schema, query, options)
 	p.innerPlan = weak.Make(plan)
 	return plan, err

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -40,6 +41,14 @@ var procedures = map[string]procedure{
 	"ordex_advance_import":    {parameterTypes: []types.Type{types.Int8}, columnNames: []string{"job_id"}, run: (*portal).advanceImport},
 	"ordex_backup":            {parameterTypes: []types.Type{types.Text}, columnNames: backupColumnNames, run: (*portal).backUp},
 	"ordex_restore":           {parameterTypes: slices.Repeat([]types.Type{types.Text}, 4), columnNames: restoreColumnNames, run: (*portal).restore},
+	"ordex_restore_at": {
+		parameterTypes: []types.Type{types.Text, types.TimestampTZ, types.Text, types.Text}, columnNames: restoreColumnNames,
+		run: (*portal).restoreAtTime,
+	},
+	"ordex_start_continuous_backup": {parameterTypes: []types.Type{types.Text, types.Text}, columnNames: backupColumnNames, run: (*portal).startContinuousBackup},
+	"ordex_stop_continuous_backup":  {parameterTypes: []types.Type{types.Text}, columnNames: []string{"location"}, run: (*portal).stopContinuousBackup},
+	// A standby accepts it too, so that an interrupted command can be repeated.
+	"ordex_follow": {parameterTypes: []types.Type{types.Text}, columnNames: []string{"location"}, isReadOnly: true, run: (*portal).follow},
 	"ordex_list_database_settings": {
 		columnNames: []string{"name", "value"}, isReadOnly: true, isPublic: true,
 		run: (*portal).listDatabaseSettings,
@@ -86,7 +95,7 @@ func (p *portal) runCall(node *pg.CallStmt) error {
 			return err
 		}
 	}
-	arguments, err := p.evaluateArguments("argument", node.Funccall.Args, called.parameterTypes, nil)
+	arguments, err := p.evaluateArguments("argument", node.Funccall.Args, called.parameterTypes)
 	if err != nil {
 		return err
 	}
@@ -127,8 +136,17 @@ func (p *portal) resolveTableArgument(name types.Datum) (*catalog.Table, error) 
 	if err != nil {
 		return nil, err
 	}
-	if schemaName, tableName, isQualified := strings.Cut(name.Text(), "."); isQualified {
-		return schema.ResolveTable(schemaName, tableName)
+	parts := strings.Split(string(name.Bytes()), ".")
+	if len(parts) == 1 {
+		return schema.ResolveTable("", parts[0])
 	}
-	return schema.ResolveTable("", string(name.Bytes()))
+	// Both names may contain dots.
+	for count := 1; count < len(parts); count++ {
+		table, resolveError := schema.ResolveTable(strings.Join(parts[:count], "."), strings.Join(parts[count:], "."))
+		if resolveError == nil {
+			return table, nil
+		}
+		err = cmp.Or(err, resolveError)
+	}
+	return nil, err
 }

@@ -12,6 +12,11 @@ import (
 
 // ExecuteText runs the statements of a query string, and commits its implicit transaction.
 func (s *Session) ExecuteText(text string) error {
+	if s.acceptsReplicationCommands {
+		if isCommand, err := s.executeReplicationCommand(text); isCommand {
+			return err
+		}
+	}
 	s.statements.remove("")
 	parsed, err := s.parseText(text)
 	if err != nil {

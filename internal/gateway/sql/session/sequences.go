@@ -34,7 +34,7 @@ func (v *sequenceValues) record(id uint32, value int64) {
 func (h functionHost) newSequenceReference(id uint32, definition *catalog.Sequence) sequence.Reference {
 	return sequence.Reference{
 		ID: id, Sequence: *definition, MayBeUncommitted: h.transaction.HasChangedSequence(id),
-		StatementTime: h.backend.GetStartTime(), HasOwnSnapshot: h.transaction.MayChangeSnapshot(), Waiter: h.transaction,
+		StatementTime: h.backend.GetStartTime(), HasOwnSnapshot: h.transaction.MayChangeSnapshot(), User: h.transaction,
 	}
 }
 
@@ -123,12 +123,7 @@ func (h functionHost) CallSequenceFunction(name string, id uint32, arguments []t
 }
 
 func (h functionHost) assignSequence(target *catalog.Object, value int64, isCalled bool) error {
-	if err := h.engine.sequences.WaitUntilUnlocked(h.getContext(), new(h.newSequenceReference(target.ID, target.Sequence))); err != nil {
-		return err
-	}
-	err := h.engine.sequences.PublishChange(h.getContext(), target.ID, func() error {
-		return h.transaction.AssignSequence(h.getContext(), target, value, isCalled)
-	})
+	err := h.transaction.AssignSequence(h.getContext(), target, value, isCalled)
 	if err == nil && isCalled {
 		h.sequenceValues.record(target.ID, value)
 	}

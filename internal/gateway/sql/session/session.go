@@ -10,10 +10,14 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/gateway/exec"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/activity"
+	"ordex.invalid/ordex.git/internal/gateway/sql/admission"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
 	"ordex.invalid/ordex.git/internal/gateway/sql/plancache"
+	"ordex.invalid/ordex.git/internal/gateway/sql/publisher"
 	"ordex.invalid/ordex.git/internal/gateway/sql/settings"
 	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
 )
@@ -23,6 +27,7 @@ type components struct {
 	engine         *Engine
 	client         Client
 	backend        *activity.Backend
+	ticket         *admission.Ticket
 	settings       *settings.State
 	transaction    *transaction.Transaction
 	statements     statementSet
@@ -31,6 +36,9 @@ type components struct {
 	// execution is reused by every statement that writes.
 	execution   mutation.Execution
 	stateMemory exec.Reservation
+	partRows    partRows
+	// slots is nil until the session uses a replication slot.
+	slots *publisher.Slots
 	// keyCount is the number of keys that the queries closed by the running statement have read.
 	keyCount int
 	// indexSizes caches the bytes of each index, by ID, for the running statement.
@@ -44,21 +52,24 @@ type Session struct {
 	textStatement    preparedStatement
 	parsedStatements []plancache.Statement[*compiledPlan]
 	textMemory       statementMemory
+	// acceptsReplicationCommands is set by the startup parameter replication. slotSnapshot pins the snapshot that the last one has exported, or is nil.
+	acceptsReplicationCommands bool
+	slotSnapshot               *kv.Reader
 }
 
 // OpenSession returns a session of an allowed login, with the settings of the startup message. The caller must close it.
 func (e *Engine) OpenSession(client Client, login Login, clientAddress string, startupSettings map[string]string) (*Session, error) {
-	state, err := settings.NewSessionState(login.role, login.databaseSettings, login.role.Role.Settings, startupSettings)
+	state, err := settings.NewSessionState(login.role, e.services.Client.IsStandby, login.databaseSettings, login.role.Role.Settings, startupSettings)
 	if err != nil {
 		return nil, err
 	}
-	s := &Session{components: components{engine: e, client: client, settings: state}}
+	s := &Session{components: components{engine: e, client: client, ticket: e.admission.NewTicket(), settings: state}}
 	s.textMemory = s.newTextMemory()
 	s.statements.initialize(&s.components)
 	s.portals.initialize(&s.components)
 	s.transaction = transaction.New(&e.services, login.role.ID, state, &s.portals, s.sendNotice)
-	s.backend = e.registry.Add(client, login.role, clientAddress, state.Current, s.transaction)
-	s.transaction.ProcessID, s.transaction.ListSequenceUsers = s.backend.ProcessID, s.engine.registry.ListSequenceUsers
+	s.backend = e.registry.Add(wait.WithSuspendable(context.Background(), s.ticket), client, login.role, clientAddress, state.Current, s.transaction)
+	s.transaction.Open(s.backend.ProcessID)
 	return s, nil
 }
 
@@ -95,6 +106,7 @@ func (s *Session) Close() {
 	s.backend.EndStatement()
 	s.portals.CloseAfter(0)
 	s.transaction.Close()
+	s.closeReplication()
 	s.releaseText()
 	s.stateMemory.Release(s.engine.pool)
 	s.engine.registry.Remove(s.backend)
@@ -129,7 +141,7 @@ func (c *components) sendWarning(code, message string) {
 	c.sendNotice("WARNING", sqlerror.New(code, message))
 }
 
-// sendNotice sends a NOTICE or a WARNING unless client_min_messages suppresses it.
+// sendNotice sends notice unless client_min_messages suppresses it.
 func (c *components) sendNotice(severity string, notice *sqlerror.Error) {
 	if c.settings.Current.IsSeveritySent(severity) {
 		c.client.SendNotice(severity, notice)

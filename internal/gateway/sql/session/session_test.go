@@ -27,11 +27,14 @@ func TestSessions(t *testing.T) {
 		"ROLLBACK TO undoes large writes":                testLargeSavepoints,
 		"a prepared statement follows a schema":          testReplanning,
 		"a prepared statement keeps its parameter types": testWidenedParameter,
-		"COPY keeps U+FEFF only in a dump":               testCopyByteOrderMark,
+		"COPY keeps U+FEFF that can be data":             testCopyByteOrderMark,
 		"a small budget gives all or an error":           testBudgetSweep,
 		"plans follow the data without ANALYZE":          testSampling,
 		"identity values are unique":                     testIdentity,
 		"unsupported features are refused":               testRefusals,
+		"DO refuses what it cannot run":                  testDoLimits,
+		"writes in WITH restart together":                testConcurrentParts,
+		"writes in WITH can exceed the budget":           testLargeParts,
 		"error positions count characters":               testErrorPosition,
 		"COPY names the line of a bad row":               testCopyLine,
 		"COPY refuses a table of another database":       testCopyDatabase,
@@ -175,13 +178,20 @@ func testWidenedParameter(t *testing.T, client, owner *sqltest.Client) {
 }
 
 func testCopyByteOrderMark(t *testing.T, client, _ *sqltest.Client) {
-	client.MustRun("CREATE TABLE marked (code text)")
-	for _, searchPath := range []string{"public", ""} {
-		client.MustRun("SELECT set_config('search_path', '" + searchPath + "', false)")
-		_, err := client.CopyFrom(t.Context(), strings.NewReader("\ufeffa"+searchPath+"\n"), "COPY public.marked (code) FROM stdin")
-		require.NoError(t, err)
+	client.MustRun("CREATE TABLE marked (code text, id int)")
+	const rows = "\ufeffa\t1\n\ufeffb\t2\n"
+	client.Expect("COPY marked FROM STDIN\n"+rows, "\nERROR 22P04")
+	for setting, escape := range map[string]string{"'ordex.dump_mode', 'on'": "", "'search_path', ''": "", "'search_path', 'public'": `\`} {
+		client.MustRun("DELETE FROM marked; SELECT set_config(" + setting + ", false)")
+		client.Expect("COPY public.marked (code, id) FROM STDIN\n"+escape+rows, "COPY 2")
+		client.MustRun("RESET ALL")
+		client.Expect("COPY (TABLE marked ORDER BY id) TO STDOUT", rows+"COPY 2")
 	}
-	client.Expect("SELECT code FROM public.marked ORDER BY 1", "apublic\n\ufeffa")
+	client.Expect("COPY (TABLE marked ORDER BY id) TO STDOUT (FORMAT csv)", "\"\ufeffa\",1\n\"\ufeffb\",2\nCOPY 2")
+	client.MustRun("COPY marked (id, code) FROM STDIN\n\ufeff3\tc\n")
+	client.MustRun("COPY marked FROM STDIN (HEADER MATCH)\n\ufeffcode\tid\nd\t4\n")
+	client.MustRun("COPY marked FROM STDIN (FORMAT csv)\n\ufeffe,5\n")
+	client.Expect("SELECT string_agg(code, '' ORDER BY id) FROM marked", "\ufeffa\ufeffbcde")
 }
 
 func testBudgetSweep(t *testing.T, client, _ *sqltest.Client) {
@@ -221,7 +231,7 @@ func testIdentity(_ *testing.T, first, second *sqltest.Client) {
 
 func testRefusals(_ *testing.T, client, _ *sqltest.Client) {
 	for _, text := range []string{
-		"BEGIN ISOLATION LEVEL SERIALIZABLE", "SET default_transaction_isolation = serializable", "COMMIT AND CHAIN", "LISTEN news",
+		"COMMIT AND CHAIN", "LISTEN news",
 		"SET client_encoding = 'LATIN1'", "SET DateStyle = German", "COPY t FROM '/etc/hostname'",
 		"EXPLAIN (FORMAT yaml) SELECT 1",
 	} {

@@ -37,6 +37,9 @@ func (p *portal) runShow(name string) error {
 
 func (p *portal) runSet(node *pg.VariableSetStmt) error {
 	p.command = "SET"
+	if node.Kind == pg.VariableSetKind_VAR_SET_MULTI && node.Name == settings.SnapshotClause {
+		return p.transaction.ImportSnapshot(p.getContext(), node.Args[0].GetAConst().GetSval().GetSval())
+	}
 	if node.Kind == pg.VariableSetKind_VAR_RESET || node.Kind == pg.VariableSetKind_VAR_RESET_ALL {
 		p.command = "RESET"
 	}
@@ -45,9 +48,12 @@ func (p *portal) runSet(node *pg.VariableSetStmt) error {
 
 // changeSettings runs change. An error fails the transaction, which undoes the change.
 func (c *components) changeSettings(change func() error) error {
-	previousRoleName := c.settings.Current.RoleName
+	previous := c.settings.Current
 	err := change()
-	if err == nil && c.settings.Current.RoleName != previousRoleName {
+	if err == nil && !c.settings.Current.HasSameReadTime(previous) {
+		err = c.transaction.FollowReadTime()
+	}
+	if err == nil && c.settings.Current.RoleName != previous.RoleName {
 		err = c.transaction.CheckRole(c.getContext())
 	}
 	if err != nil {

@@ -5,7 +5,10 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 )
 
@@ -81,6 +84,54 @@ func TestSubqueryLocksOnlyRowsThatAreRead(t *testing.T) {
 		SELECT array_agg(id) FROM (SELECT id FROM j WHERE id % 33 < 2 LIMIT 4) taken`, "{33,67,99,133}")
 }
 
+// PostgreSQL gives the expected rows. It locks more of them if the window has keys, since it sorts locked rows again.
+func TestWindowLocksOnlyRowsThatAreRead(t *testing.T) {
+	t.Parallel()
+	tests := []struct{ query, lockCount string }{
+		{"SELECT id, row_number() OVER (ORDER BY id) FROM j LIMIT 2", "2"},
+		{"SELECT id, row_number() OVER (ORDER BY id DESC) FROM j LIMIT 2", "200"},
+		{"SELECT id, row_number() OVER (ORDER BY id) FROM j ORDER BY id LIMIT 2", "2"},
+		{"SELECT id, row_number() OVER () FROM j ORDER BY id LIMIT 1 OFFSET 120", "121"},
+		{"SELECT id, row_number() OVER (), lag(id) OVER (ORDER BY id) FROM j LIMIT 2", "2"},
+		{"SELECT * FROM (SELECT id, row_number() OVER () FROM j) w LIMIT 1", "1"},
+		{"SELECT * FROM (SELECT id, row_number() OVER (ORDER BY id) FROM j) w WHERE id % 7 = 0 ORDER BY id LIMIT 2", "14"},
+		{"SELECT * FROM (SELECT id, sum(id) OVER (ORDER BY id) FROM j) w WHERE sum > 50 LIMIT 1", "11"},
+		{"SELECT EXISTS (SELECT FROM (SELECT lead(id, 2) OVER () FROM j) w WHERE lead = 5)", "5"},
+		{"SELECT first_value(id) OVER (), nth_value(id, 3) OVER () FROM j LIMIT 2", "3"},
+		{"SELECT max(id) OVER (ORDER BY id RANGE BETWEEN 1 PRECEDING AND 3 FOLLOWING) FROM j LIMIT 2", "6"},
+		{"SELECT ntile(3) OVER (ORDER BY id) FROM j LIMIT 1", "200"},
+		{"SELECT id, rank() OVER (PARTITION BY queue_id ORDER BY id) FROM q LIMIT 12", "12"},
+		{"SELECT queue_id, count(*) OVER (PARTITION BY queue_id) FROM q LIMIT 2", "11"},
+		{"SELECT queue_id, count(*) OVER (ORDER BY queue_id) FROM q LIMIT 11", "21"},
+		{"SELECT id, sum(id) OVER (w ROWS BETWEEN 1 PRECEDING AND 2 FOLLOWING), lag(id, -3) OVER w, last_value(id) OVER w FROM q WINDOW w AS (PARTITION BY queue_id ORDER BY id) LIMIT 500", "200"},
+		{"SELECT id, sum(id) OVER w, lead(id, id % 5) OVER (ORDER BY queue_id, id), dense_rank() OVER w FROM q WINDOW w AS (ORDER BY queue_id) LIMIT 500", "200"},
+		{`SELECT * FROM generate_series(1, 3) i, LATERAL (SELECT id, row_number() OVER (ORDER BY id)
+			FROM (SELECT id FROM jobs WHERE queue_id = i ORDER BY id FOR UPDATE) locked LIMIT 2) w`, "6"},
+		{"SELECT (WITH c AS (SELECT id FROM jobs WHERE queue_id = i ORDER BY id LIMIT 1 FOR UPDATE) SELECT (TABLE c LIMIT 1) + (TABLE c)) FROM generate_series(0, 2) i", "3"},
+		{"SELECT (WITH c AS (SELECT id FROM jobs WHERE queue_id = i ORDER BY id FOR UPDATE) SELECT (TABLE c LIMIT 1) + (SELECT sum(id) FROM c)) FROM generate_series(0, 2) i", "30"},
+	}
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	holder, observer, reference := sqltest.Connect(t, dsn), sqltest.Connect(t, dsn), sqltest.Connect(t, clustertest.StartPostgres(t).DSN)
+	for _, client := range []*sqltest.Client{holder, reference} {
+		client.MustRun("CREATE TABLE jobs (id int PRIMARY KEY, queue_id int); INSERT INTO jobs SELECT i, i % 20 FROM generate_series(1, 200) i; ANALYZE")
+	}
+	for _, test := range tests {
+		query := "WITH j AS (TABLE jobs ORDER BY id FOR UPDATE SKIP LOCKED), q AS (TABLE jobs ORDER BY queue_id, id FOR UPDATE) " + test.query
+		holder.MustRun("BEGIN")
+		holder.Expect(query, reference.MustRun(query))
+		assert.Equal(t, test.lockCount, observer.MustRun("SELECT 200 - count(*) FROM (SELECT FROM jobs FOR UPDATE SKIP LOCKED) unlocked"), query)
+		holder.MustRun("ROLLBACK")
+	}
+	// A long partition is emitted in prefixes, whatever the demand.
+	for _, limit := range []string{"5000", "ALL"} {
+		query := `SELECT count(*), sum(a * n), sum(b * n) FROM (SELECT row_number() OVER w n, lead(i, 3) OVER w a, sum(i) OVER (w ROWS BETWEEN 2 PRECEDING AND 2 FOLLOWING) b
+			FROM generate_series(1, 30000) i WHERE random() < 2 WINDOW w AS () LIMIT ` + limit + ") numbered"
+		holder.Expect(query, reference.MustRun(query))
+	}
+	holder.Expect(`SELECT (WITH j AS (SELECT id FROM jobs WHERE id > i ORDER BY id FOR UPDATE SKIP LOCKED)
+		SELECT (TABLE j LIMIT 1) + (TABLE j LIMIT 1)) FROM generate_series(0, 1) i`, "ERROR 0A000")
+}
+
 func TestSkipLockedRunsFilterWithSideEffectOnlyForNeededRows(t *testing.T) {
 	t.Parallel()
 	dsn := sqltest.StartCluster(t).DSNs[0]
@@ -114,4 +165,11 @@ func TestLockOfUnrelatedRowKeepsThePlanOfAPage(t *testing.T) {
 		require.Positive(t, keyCount)
 		require.Less(t, keyCount, 3000, explained)
 	}
+}
+
+func TestWindowOverLockedRowsNeedsNoMemoryForTheirOrder(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	client.MustRun("CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs SELECT generate_series(1, 2500); ANALYZE; SET ordex.query_memory_budget = '128kB'")
+	client.Expect("SELECT id, count(*) OVER () FROM (TABLE jobs ORDER BY id DESC FOR UPDATE) locked ORDER BY id DESC LIMIT 2", "2500|2500\n2499|2500")
 }

@@ -20,7 +20,7 @@ func (s *Session) Sync() error {
 		s.backend.BeginStatement("COMMIT", s.settings.Current)
 		defer s.backend.EndStatement()
 	}
-	return s.transaction.Commit(s.getContext())
+	return s.commit()
 }
 
 func isAllowedInFailedBlock(node *pg.Node) bool {
@@ -69,7 +69,7 @@ func (p *portal) endBlock(node *pg.TransactionStmt) error {
 		return nil
 	}
 	p.command = "COMMIT"
-	return p.transaction.Commit(p.getContext())
+	return p.commit()
 }
 
 // runSavepointStatement runs SAVEPOINT, RELEASE or ROLLBACK TO.
@@ -80,6 +80,12 @@ func (p *portal) runSavepointStatement(node *pg.TransactionStmt) error {
 	switch node.Kind {
 	case pg.TransactionStmtKind_TRANS_STMT_SAVEPOINT:
 		p.command = "SAVEPOINT"
+		// Such a portal outlasts ROLLBACK TO, which would undo a later flush of the writes that it reads.
+		if p.portals.hasBoundOthers(p) {
+			if err := p.transaction.LogWrites(p.getContext()); err != nil {
+				return err
+			}
+		}
 		if err := p.transaction.AddSavepoint(p.getContext(), node.SavepointName); err != nil {
 			return err
 		}

@@ -9,8 +9,8 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
-	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
@@ -24,7 +24,8 @@ var statementNames = map[string]string{
 	"ViewStmt": "CREATE VIEW", "CreateSeqStmt": "CREATE SEQUENCE", "AlterSeqStmt": "ALTER SEQUENCE", "CreateTrigStmt": "CREATE TRIGGER",
 	"RenameStmt": "ALTER ... RENAME", "RuleStmt": "CREATE RULE", "CreateEnumStmt": "CREATE TYPE", "CompositeTypeStmt": "CREATE TYPE",
 	"CreatedbStmt": "CREATE DATABASE", "DropdbStmt": "DROP DATABASE", "ConstraintsSetStmt": "SET CONSTRAINTS",
-	"DeclareCursorStmt": "DECLARE inside another statement",
+	"DeclareCursorStmt": "DECLARE inside another statement", "CreateTableAsStmt": "EXPLAIN of CREATE", "RefreshMatViewStmt": "EXPLAIN of REFRESH",
+	"ExecuteStmt": "CREATE TABLE AS EXECUTE",
 }
 
 // newUnsupportedStatementError names the statement after its node, such as CREATE SCHEMA for CreateSchemaStmt.
@@ -47,6 +48,8 @@ func getInnerQuery(node *pg.Node) *pg.Node {
 		}
 	case *pg.Node_DeclareCursorStmt:
 		return node.DeclareCursorStmt.Query
+	case *pg.Node_CreateTableAsStmt:
+		return node.CreateTableAsStmt.Query
 	case *pg.Node_CopyStmt:
 		return getCopyQuery(node.CopyStmt)
 	}
@@ -101,8 +104,16 @@ func (p *portal) startUtility(prepared *preparedStatement, isLast bool) error {
 		return p.runExplain(prepared, node.ExplainStmt, isLast)
 	case *pg.Node_CopyStmt:
 		return p.runCopy(prepared, node.CopyStmt)
+	case *pg.Node_LockStmt:
+		return p.runLockTable(node.LockStmt, isLast)
 	case *pg.Node_CallStmt:
 		return p.runCall(node.CallStmt)
+	case *pg.Node_CreateTableAsStmt:
+		return p.runCreateAs(prepared, node.CreateTableAsStmt, isLast)
+	case *pg.Node_RefreshMatViewStmt:
+		return p.runRefresh(prepared, node.RefreshMatViewStmt, isLast)
+	case *pg.Node_DoStmt:
+		return p.runDo(node.DoStmt)
 	case *pg.Node_PrepareStmt:
 		return p.runPrepare(prepared, node.PrepareStmt)
 	case *pg.Node_ExecuteStmt:
@@ -126,7 +137,7 @@ func (p *portal) startUtility(prepared *preparedStatement, isLast bool) error {
 	if p.command == "" {
 		return newUnsupportedStatementError(prepared.utility)
 	}
-	return p.runSchemaStatement(prepared.utility, isLast)
+	return p.runSchemaStatement(prepared.utility, isLast && !p.transaction.IsSnapshotUsed(), nil)
 }
 
 // runPrepare takes the query's text, so that sessions share its plans through the cache.
@@ -184,17 +195,13 @@ func (p *portal) bindArguments(node *pg.ExecuteStmt) (*preparedStatement, error)
 	}
 	// The arguments get these types, and cannot be parsed again.
 	target.hasHiddenTypes = false
-	var planned *planner.Statement
-	// Planning brings the types up to date, and selects the variants of functions.
-	if slices.ContainsFunc(target.parameterTypes, func(t types.Type) bool { return t.Kind == types.KindEnum }) ||
-		slices.ContainsFunc(node.Params, catalog.HasVersionedCall) {
-		plan, err := p.statements.getPlan(target, &p.planMemory)
-		if err != nil {
+	// Planning brings the types up to date.
+	if slices.ContainsFunc(target.parameterTypes, func(t types.Type) bool { return t.Kind == types.KindEnum }) {
+		if _, err := p.statements.getPlan(target, &p.planMemory); err != nil {
 			return nil, err
 		}
-		planned = plan.Statement
 	}
-	arguments, err := p.evaluateArguments(node.Name, node.Params, target.parameterTypes, planned)
+	arguments, err := p.evaluateArguments(node.Name, node.Params, target.parameterTypes)
 	if err != nil {
 		return nil, err
 	}
@@ -203,11 +210,11 @@ func (p *portal) bindArguments(node *pg.ExecuteStmt) (*preparedStatement, error)
 	return target, nil
 }
 
-// evaluateArguments returns the values of constant expressions. Errors refer to them by name. target may be nil.
-func (p *portal) evaluateArguments(name string, nodes []*pg.Node, parameterTypes []types.Type, target *planner.Statement) ([]types.Datum, error) {
+// evaluateArguments returns the values of constant expressions. Errors refer to them by name.
+func (p *portal) evaluateArguments(name string, nodes []*pg.Node, parameterTypes []types.Type) ([]types.Datum, error) {
 	arguments := make([]types.Datum, len(nodes))
 	for i, argument := range nodes {
-		expression, err := planner.BindArgument(argument, name, parameterTypes[i], target, p.engine.services.Schemas.UsesLegacyRules())
+		expression, err := planner.BindArgument(argument, name, parameterTypes[i])
 		if err != nil {
 			return nil, err
 		}
@@ -249,13 +256,15 @@ func (p *portal) runDiscard(node *pg.DiscardStmt) error {
 	return functionHost{p.components}.ReleaseAllAdvisoryLocks()
 }
 
-func (p *portal) runSchemaStatement(node *pg.Node, isLast bool) error {
-	isAlone := isLast && !p.transaction.IsSnapshotUsed()
+// runSchemaStatement takes a load only for the statements that need one.
+func (p *portal) runSchemaStatement(node *pg.Node, isOnlyStatement bool, load *ddl.TableLoad) error {
 	if err := p.transaction.BeginSchemaChange(p.getContext(), p.command); err != nil {
 		return err
 	}
 	p.portals.startOthers(p)
-	isRetryable, err := p.transaction.ChangeSchema(p.getContext(), node, &p.context, isAlone)
+	defer func(host expr.Session) { p.context.Session = host }(p.context.Session)
+	p.context.Session = schemaHost{functionHost{p.components}, p.prepared.text, load}
+	isRetryable, err := p.transaction.ChangeSchema(p.getContext(), node, &p.context, isOnlyStatement)
 	p.isFinal = !isRetryable
 	return err
 }

@@ -39,7 +39,31 @@ func TestLargeValuesAreReserved(t *testing.T) {
 	client.MustRun("SET ordex.query_memory_budget = '1MB'")
 	client.Expect(arguments, "ERROR 53200")
 	client.Expect(row, "ERROR 53200")
-	client.Expect("SELECT length(upper(repeat(note, 4000000) || note)) FROM sizes", "4000001")
+	client.Expect("SELECT length(upper(repeat(note, 1000000) || note)) FROM sizes", "1000001")
+}
+
+func TestRowAboveBudgetIsRefused(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	client.MustRun("CREATE TABLE documents (id int PRIMARY KEY, body text); INSERT INTO documents VALUES (1, repeat('a', 4194200))")
+	text := strings.Repeat("x", 2<<20)
+	for _, query := range []string{
+		"SELECT repeat('x', 600000 + number), repeat('y', 600000 + number) FROM generate_series(0, 0) number",
+		"VALUES (repeat('x', 600000), repeat('y', 600000))",
+		"SELECT length(repeat('x', 2000000))",
+		"SELECT '" + text + "'",
+		"COPY (SELECT repeat('x', 2000000)) TO STDOUT",
+		"INSERT INTO documents VALUES (2, '" + text + "')",
+		"COPY documents FROM STDIN\n3\t" + text + "\n",
+		"TABLE documents",
+		"UPDATE documents SET body = upper(body) WHERE id = 1 RETURNING *",
+		"DELETE FROM documents WHERE id = 1 RETURNING *",
+	} {
+		client.MustRun("SET ordex.query_memory_budget = '1MB'")
+		require.True(t, strings.HasSuffix(client.Run(query), "ERROR 53200"), "%.100s", query)
+		client.MustRun("RESET ordex.query_memory_budget")
+		require.False(t, strings.Contains(client.Run(query), "ERROR"), "%.100s", query)
+	}
 }
 
 func TestScansOfSessionsAreReserved(t *testing.T) {
@@ -85,4 +109,13 @@ func TestTimeoutEndsIndexExpression(t *testing.T) {
 	client.MustRun("INSERT INTO drafts VALUES (1, repeat('a', 2000000), '%' || repeat('a_', 500000) || 'b%')")
 	client.MustRun("BEGIN; SET LOCAL statement_timeout = '200ms'")
 	client.Expect("CREATE INDEX ON drafts (id) WHERE body LIKE pattern", "ERROR 57014")
+}
+
+func TestUpsertOfWideRowFitsDefaultBudget(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	client.MustRun("CREATE TABLE documents (id int PRIMARY KEY, body text)")
+	for _, byteCount := range []string{"2800000", "2900000", "3000000", "3200000", "3400000", "4000000"} {
+		client.Expect("INSERT INTO documents VALUES (1, repeat('x', "+byteCount+")) ON CONFLICT (id) DO UPDATE SET body = excluded.body", "INSERT 0 1")
+	}
 }

@@ -11,27 +11,36 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
-	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/exec"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
-	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
 )
 
 func (p *portal) beginWrites(plan *cachedPlan) error {
-	command := "SELECT FOR UPDATE"
-	if plan.Mutation != nil {
-		command, _, _ = strings.Cut(queryCommands[plan.Kind], " ")
+	command, hasLocks := "SELECT FOR UPDATE", false
+	for part := range plan.ListParts {
+		if hasLocks = hasLocks || len(part.Locks) > 0; part.Mutation != nil {
+			command, _, _ = strings.Cut(queryCommands[part.Kind], " ")
+		}
 	}
 	if err := p.transaction.CheckWritable(command); err != nil && !p.isInternal {
 		return err
 	}
-	options := kv.Statement{IsRestartable: !p.isFinal, IsPlainInsert: isPlainInsert(plan)}
+	options := kv.Statement{IsRestartable: !p.isFinal, IsPlainInsert: isPlainInsert(plan), IsOrdered: hasLocks, SingleRowKind: plan.Compiled.singleRowKind}
+	if plan.Mutation != nil {
+		options.EscrowUpdate = plan.Mutation.Escrow.Evaluate(&p.context)
+	}
+	if (plan.Kind == planner.Update || plan.Kind == planner.Delete) && !hasLocks && plan.Parts == nil && options.SingleRowKind == 0 {
+		options.RowIndexID = plan.Mutation.Table.GetPrimaryIndex().Layout.IndexID
+	}
+	options.WaitsOnlyForRows = plan.Compiled.waitsOnlyForRows
 	p.transaction.BeginWrites(options)
 	for table, use := range listTableUses(plan) {
-		if err := p.transaction.UseTable(p.getContext(), table, use); err != nil {
+		isWritten := findMutation(plan, func(mutation *planner.Mutation) bool { return mutation.Table.ID == table.ID }) != nil
+		if err := p.transaction.UseTable(p.getContext(), table, use, isWritten); err != nil {
 			return err
 		}
 	}
@@ -39,46 +48,79 @@ func (p *portal) beginWrites(plan *cachedPlan) error {
 }
 
 func isPlainInsert(plan *cachedPlan) bool {
-	return plan.Kind == planner.Insert && plan.Mutation.OnConflict == nil && len(plan.Locks) == 0
+	return plan.Parts == nil && onlyInsertsRows(plan.Statement)
+}
+
+func onlyInsertsRows(part *planner.Statement) bool {
+	return part.Kind == planner.Insert && part.Mutation.OnConflict == nil && len(part.Locks) == 0
+}
+
+// findSingleRowKind returns the kv.Statement.SingleRowKind of statement.
+func findSingleRowKind(statement *planner.Statement) storepb.WriteKind {
+	var table *catalog.Table
+	var kind storepb.WriteKind
+	switch locks := statement.Locks; {
+	case statement.Parts != nil:
+		return 0
+	case len(locks) == 0 && statement.Kind == planner.Update:
+		table, kind = statement.Mutation.Table, storepb.Put
+	case len(locks) == 0 && statement.Kind == planner.Delete:
+		table, kind = statement.Mutation.Table, storepb.Delete
+	// KEY SHARE admits a writer, so the leader does not know the row's newest version.
+	case len(locks) == 1 && statement.Kind == planner.Select && locks[0].WaitPolicy == planner.Wait && locks[0].Mode != storepb.LockMode_LOCK_MODE_KEY_SHARE:
+		table, kind = locks[0].Table, locks[0].Mode.GetLockKind()
+	default:
+		return 0
+	}
+	if !statement.ReadsOnlyRowOf(table, false) {
+		return 0
+	}
+	return kind
 }
 
 // listTableUses yields the tables that plan locks or writes.
 func listTableUses(plan *cachedPlan) iter.Seq2[*catalog.Table, transaction.TableUse] {
-	getUse := func(onlyAddsRows bool) transaction.TableUse {
+	getUse := func(part *planner.Statement, onlyAddsRows bool) transaction.TableUse {
 		if onlyAddsRows {
 			return transaction.AddsRows
 		}
-		if slices.ContainsFunc(plan.Locks, func(lock planner.RowLock) bool { return lock.WaitPolicy >= planner.SkipLocked }) {
+		if slices.ContainsFunc(part.Locks, func(lock planner.RowLock) bool { return lock.WaitPolicy >= planner.SkipLocked }) {
 			return transaction.ChangesRowsWithoutWaiting
 		}
 		return transaction.ChangesRows
 	}
 	return func(yield func(*catalog.Table, transaction.TableUse) bool) {
-		for _, lock := range plan.Locks {
-			if !yield(lock.Table, getUse(lock.Mode == storepb.LockMode_LOCK_MODE_KEY_SHARE)) {
+		for part := range plan.ListParts {
+			for _, lock := range part.Locks {
+				if !yield(lock.Table, getUse(part, lock.Mode == storepb.LockMode_LOCK_MODE_KEY_SHARE)) {
+					return
+				}
+			}
+			if part.Mutation != nil && !yield(part.Mutation.Table, getUse(part, onlyInsertsRows(part))) {
 				return
 			}
-		}
-		if plan.Mutation != nil {
-			yield(plan.Mutation.Table, getUse(isPlainInsert(plan)))
 		}
 	}
 }
 
-// getPlanAfterSchemaChanges is getPlan, but first waits for the migrations that have locked a table that the plan writes.
-func (s *statementSet) getPlanAfterSchemaChanges(prepared *preparedStatement, memory expr.Memory) (*cachedPlan, error) {
-	plan, err := s.getPlan(prepared, memory)
-	if err != nil {
-		return nil, err
-	}
-	for table := range listTableUses(plan) {
-		if hasWaited, err := s.transaction.WaitForSchemaChange(s.getContext(), table); err != nil {
-			return nil, err
-		} else if hasWaited {
-			return s.getPlanAfterSchemaChanges(prepared, memory)
+// findMutation returns the first matching Mutation of plan and its parts, or nil.
+func findMutation(plan *cachedPlan, isMatch func(*planner.Mutation) bool) *planner.Mutation {
+	for part := range plan.ListParts {
+		if part.Mutation != nil && isMatch(part.Mutation) {
+			return part.Mutation
 		}
 	}
-	return plan, nil
+	return nil
+}
+
+// waitForSchemaChange waits for a migration that has locked a table that plan writes, and reports whether there was one.
+func (s *statementSet) waitForSchemaChange(plan *cachedPlan) (hasWaited bool, err error) {
+	for table := range listTableUses(plan) {
+		if hasWaited, err := s.transaction.WaitForSchemaChange(s.getContext(), table); hasWaited || err != nil {
+			return hasWaited, err
+		}
+	}
+	return false, nil
 }
 
 // runWrites applies every row of p.query. Unless the commit follows, it also prepares the writes.
@@ -86,61 +128,83 @@ func (p *portal) runWrites(plan *cachedPlan, holdsRows, isLast bool) error {
 	if err := p.beginWrites(plan); err != nil {
 		return err
 	}
-	execution := &p.execution
-	execution.Begin(p.transaction.GetWrites(), functionHost{p.components}, plan.Statement, plan.Compiled.target, &p.context)
-	defer execution.End()
-	if plan.Mutation != nil {
-		execution.Observer = p.transaction.ObserveRows(plan.Mutation.Table)
+	defer p.execution.End()
+	var err error
+	hasRows := true
+	if plan.Parts != nil {
+		err = p.runParts(plan, holdsRows)
+	} else {
+		p.rowCount, hasRows, err = p.applyRows(plan.Statement, plan.Compiled, p.query, p.selectRowSink(holdsRows))
 	}
-	p.rowCount = 0
-	for isFirstRow := true; ; isFirstRow = false {
-		row, err := p.query.Next(p.getContext())
-		if err == nil && row != nil {
-			err = p.applyRow(execution, row, holdsRows)
+	if err != nil {
+		return p.deferDuplicate(plan, p.confirmRowError(plan, err))
+	}
+	// A foreign key's statement also relies on the absence of rows, and a plan with Locks may have locked some.
+	if !hasRows && !p.isInternal && len(plan.Locks) == 0 {
+		p.transaction.GetWrites().ForgetStatementTables()
+	}
+	return p.endPlanWrites(plan, isLast)
+}
+
+func (p *portal) selectRowSink(holdsRows bool) func([]types.Datum) error {
+	if holdsRows {
+		return p.holdRow
+	}
+	return nil
+}
+
+// applyRows buffers the writes of query, and passes the result of each affected row to keepRow, which may be nil.
+func (p *portal) applyRows(statement *planner.Statement, compiled *compiledPlan, query *exec.Query, keepRow func([]types.Datum) error) (affectedCount int64, hasRows bool, err error) {
+	p.execution.Begin(p.transaction.GetWrites(), functionHost{p.components}, statement, compiled.target, &p.context)
+	if statement.Mutation != nil {
+		p.execution.Observer = p.transaction.ObserveRows(statement.Mutation.Table, &p.context.Environment)
+	}
+	for ; ; hasRows = true {
+		row, err := query.Next(p.getContext())
+		if err := cmp.Or(err, p.backend.GetCancellation()); err != nil || row == nil {
+			return affectedCount, hasRows, err
+		}
+		isAffected, err := p.applyRow(row)
+		if isAffected && err == nil && keepRow != nil {
+			err = keepRow(row[:len(statement.Columns)])
 		}
 		if err != nil {
-			return p.deferDuplicate(plan, p.confirmRowError(plan, err))
+			return 0, true, err
 		}
-		if err := p.backend.GetCancellation(); err != nil {
-			return err
+		if isAffected {
+			affectedCount++
 		}
-		if row != nil {
-			continue
-		}
-		// A foreign key's statement also relies on the absence of rows, and a plan with Locks may have locked some.
-		if isFirstRow && !p.isInternal && len(plan.Locks) == 0 {
-			p.transaction.GetWrites().ForgetStatementTables()
-		}
-		return p.endPlanWrites(plan, isLast)
 	}
 }
 
 // endPlanWrites is endWrites with the steps that need the outcome of the writes before the commit.
 func (p *portal) endPlanWrites(plan *cachedPlan, isLast bool) error {
-	if err := p.endWrites(isLast && !p.transaction.HasExpectedEntries() && !hasBuildingArbiter(plan)); err != nil {
+	if err := p.endWrites(isLast && !p.transaction.HasExpectedEntries() && findMutation(plan, hasBuildingArbiter) == nil); err != nil {
 		return p.deferDuplicate(plan, err)
 	}
 	return p.transaction.CheckExpectedEntries(p.getContext())
 }
 
-func hasBuildingArbiter(plan *cachedPlan) bool {
-	return plan.Mutation != nil && plan.Mutation.OnConflict != nil && plan.Mutation.OnConflict.HasBuildingArbiter
+func hasBuildingArbiter(mutation *planner.Mutation) bool {
+	return mutation.OnConflict != nil && mutation.OnConflict.HasBuildingArbiter
 }
 
 // deferDuplicate converts the duplicate of a DO NOTHING without a target, which only an index that is being built can
 // cause. The row is to be skipped if that build succeeds, and to be inserted if it fails.
 func (p *portal) deferDuplicate(plan *cachedPlan, err error) error {
-	if !hasBuildingArbiter(plan) {
-		return err
+	for part := range plan.ListParts {
+		if part.Mutation != nil && hasBuildingArbiter(part.Mutation) {
+			err = p.transaction.DeferDuplicate(part.Mutation.Table, err)
+		}
 	}
-	return p.transaction.DeferDuplicate(plan.Mutation.Table, err)
+	return err
 }
 
 // confirmRowError follows the error of a statement that may have computed from rows whose locks are only buffered. It takes
 // those locks, so that the statement restarts if the error came from an outdated value.
 func (p *portal) confirmRowError(plan *cachedPlan, err error) error {
 	code := sqlerror.Convert(err).Code
-	locksFirst := len(plan.Locks) > 0 || plan.Mutation.OnConflict != nil
+	locksFirst := len(plan.Locks) > 0 || plan.Parts != nil || plan.Mutation.OnConflict != nil
 	if !locksFirst || !pgerrcode.IsDataException(code) && !pgerrcode.IsIntegrityConstraintViolation(code) && code != pgerrcode.CardinalityViolation {
 		return err
 	}
@@ -151,24 +215,16 @@ func (p *portal) confirmRowError(plan *cachedPlan, err error) error {
 	return cmp.Or(p.transaction.ConvertWriteError(p.transaction.GetWrites().EndStatement(p.getContext())), err)
 }
 
-func (p *portal) applyRow(execution *mutation.Execution, row []types.Datum, holdsRows bool) error {
-	previousBytes := execution.GetSizeBytes()
-	isAffected, err := execution.ApplyRow(row)
-	if err != nil {
-		return p.transaction.ConvertWriteError(err)
+func (p *portal) applyRow(row []types.Datum) (isAffected bool, err error) {
+	previousBytes := p.execution.GetSizeBytes()
+	if isAffected, err = p.execution.ApplyRow(row); err != nil {
+		return false, p.transaction.ConvertWriteError(err)
 	}
-	if err := p.chargeHeldBytes(execution.GetSizeBytes() - previousBytes); err != nil {
-		return err
+	p.transaction.GetWrites().EndRow()
+	if err := p.chargeHeldBytes(p.execution.GetSizeBytes() - previousBytes); err != nil {
+		return false, err
 	}
-	if isAffected {
-		p.rowCount++
-	}
-	if isAffected && holdsRows {
-		if err := p.holdRow(row[:len(p.columns)]); err != nil {
-			return err
-		}
-	}
-	return p.transaction.ConvertWriteError(p.transaction.AccountWrites(p.getContext(), execution.TakeWrittenBytes()))
+	return isAffected, p.transaction.ConvertWriteError(p.transaction.AccountWrites(p.getContext(), p.execution.TakeWrittenBytes()))
 }
 
 // endWrites makes a statement's writes visible to the next one. The last statement leaves that to the commit.
@@ -176,7 +232,7 @@ func (p *portal) endWrites(isLast bool) error {
 	if isLast && !p.transaction.HasPendingKeyChecks() {
 		return nil
 	}
-	return p.transaction.ConvertWriteError(p.transaction.GetWrites().EndStatement(p.getContext()))
+	return p.transaction.ConvertWriteError(p.transaction.EndWrites(p.getContext()))
 }
 
 // ReserveWrites implements mutation.Host.

@@ -2,12 +2,15 @@ package settings
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
 
+	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/data/types/textsearch"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
@@ -15,6 +18,7 @@ const (
 	roleSetting        = "role"
 	searchPathSetting  = "search_path"
 	sessionUserSetting = "session_authorization"
+	standbySetting     = "in_hot_standby"
 	superuserSetting   = "is_superuser"
 )
 
@@ -38,9 +42,14 @@ var definitions = []definition{
 	{name: "check_function_bodies", defaultValue: "on", apply: applyBoolean},
 	{name: "client_encoding", defaultValue: "UTF8", apply: applyClientEncoding, isReported: true},
 	{name: "client_min_messages", defaultValue: "notice", apply: acceptOnly("debug", "log", "notice", "warning", "error")},
+	{name: "data_directory_mode", defaultValue: "0700"},
 	{name: "DateStyle", defaultValue: "ISO, MDY", apply: applyDateStyle, isReported: true},
 	{name: "default_table_access_method", defaultValue: "heap", apply: acceptOnly("heap")},
 	{name: "default_tablespace", apply: acceptOnly("", "pg_default")},
+	{name: "default_text_search_config", defaultValue: "pg_catalog.english", apply: func(target *Values, value string) (text string, err error) {
+		target.textSearchConfiguration, err = textsearch.ParseConfiguration(value)
+		return "pg_catalog." + target.textSearchConfiguration.String(), err
+	}},
 	{name: defaultIsolationSetting, defaultValue: readCommitted, apply: applyIsolationLevel},
 	{name: defaultReadOnlySetting, defaultValue: "off", apply: applyReadOnly, isReported: true},
 	{name: "extra_float_digits", defaultValue: "1", apply: acceptOnly("1", "2", "3")},
@@ -48,7 +57,7 @@ var definitions = []definition{
 		target.IdleTransactionTimeout, text, err = parseDuration(value)
 		return text, err
 	}},
-	{name: "in_hot_standby", defaultValue: "off", isReported: true},
+	{name: standbySetting, defaultValue: "off", isReported: true},
 	{name: "integer_datetimes", defaultValue: "on", isReported: true},
 	{name: "IntervalStyle", defaultValue: "postgres", apply: applyIntervalStyle, isReported: true},
 	{name: superuserSetting, defaultValue: "on", isReported: true},
@@ -59,8 +68,11 @@ var definitions = []definition{
 	}},
 	{name: "max_identifier_length", defaultValue: "63"},
 	{name: "max_index_keys", defaultValue: "32"},
+	{name: "max_replication_slots", defaultValue: strconv.Itoa(metapb.MaxSlotCount)},
+	{name: "max_wal_senders", defaultValue: strconv.Itoa(metapb.MaxSlotCount)},
 	{name: catalog.DumpModeSetting, defaultValue: "off", apply: applyBoolean},
-	{name: catalog.KeepClockLiteralsSetting, defaultValue: "off", apply: applyBoolean},
+	// It has no effect, but a database, backup or dump of release 0.3 can have it as a default, which every session applies.
+	{name: "ordex.keep_clock_literals", defaultValue: "off", apply: applyBoolean},
 	{name: catalog.LegacyDefinitionsSetting, apply: acceptText},
 	{name: "ordex.max_batch_rows", defaultValue: "0", apply: func(target *Values, value string) (text string, err error) {
 		target.MaxBatchRows, text, err = parseQuantity(value, countUnits, 0)
@@ -74,6 +86,7 @@ var definitions = []definition{
 		target.MemoryBudgetBytes, text, err = parseQuantity(value, memoryUnits, 1)
 		return text, err
 	}},
+	{name: readTimeSetting, apply: applyReadTime},
 	{name: roleSetting, defaultValue: NoRole, apply: func(target *Values, value string) (string, error) {
 		target.RoleName = strings.Clone(value)
 		return value, nil
@@ -86,6 +99,7 @@ var definitions = []definition{
 	{name: sessionUserSetting, isReported: true, apply: func(target *Values, value string) (string, error) {
 		return acceptOnly(target.values[sessionUserSetting])(target, value)
 	}},
+	{name: "session_replication_role", defaultValue: "origin", apply: applyReplicationRole},
 	{name: "standard_conforming_strings", defaultValue: "on", apply: acceptOnly("on"), isReported: true},
 	{name: "statement_timeout", defaultValue: "0", apply: func(target *Values, value string) (text string, err error) {
 		target.StatementTimeout, text, err = parseDuration(value)
@@ -93,6 +107,7 @@ var definitions = []definition{
 	}},
 	// Every commit is synchronous, whatever the client asks for.
 	{name: "synchronous_commit", defaultValue: "on", apply: func(*Values, string) (string, error) { return "on", nil }},
+	{name: "temp_file_limit", defaultValue: "16GB", apply: applyTempFileLimit},
 	{name: "TimeZone", defaultValue: "UTC", isReported: true, apply: func(target *Values, value string) (text string, err error) {
 		target.Location, err = types.LoadTimeZone(value)
 		return target.Location.String(), err
@@ -100,6 +115,11 @@ var definitions = []definition{
 	{name: isolationSetting, defaultValue: readCommitted, apply: applyIsolationLevel},
 	{name: readOnlySetting, defaultValue: "off", apply: applyReadOnly},
 	{name: "transaction_timeout", defaultValue: "0", apply: acceptOnly("0")},
+	{name: "wal_level", defaultValue: "logical"},
+	{name: "wal_sender_timeout", defaultValue: "1min", apply: func(target *Values, value string) (text string, err error) {
+		target.ReplicationTimeout, text, err = parseDuration(value)
+		return text, err
+	}},
 	{name: "xmloption", defaultValue: "content", apply: acceptOnly("content", "document")},
 }
 

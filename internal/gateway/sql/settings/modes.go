@@ -18,7 +18,11 @@ const (
 	readCommitted = "read committed"
 	// repeatableRead is PostgreSQL's name for snapshot isolation.
 	repeatableRead = "repeatable read"
+	serializable   = "serializable"
 )
+
+// SnapshotClause is the name that the parser gives to SET TRANSACTION SNAPSHOT.
+const SnapshotClause = "TRANSACTION SNAPSHOT"
 
 // TransactionModes are the modes of the current transaction. Each transaction starts with the defaults.
 type TransactionModes struct {
@@ -27,15 +31,18 @@ type TransactionModes struct {
 }
 
 // IsReadCommitted reports whether each statement has its own snapshot.
-func (m TransactionModes) IsReadCommitted() bool { return m.isolationLevel != repeatableRead }
+func (m TransactionModes) IsReadCommitted() bool {
+	return m.isolationLevel != repeatableRead && !m.IsSerializable()
+}
+
+// IsSerializable reports whether the commit validates the reads.
+func (m TransactionModes) IsSerializable() bool { return m.isolationLevel == serializable }
 
 func applyIsolationLevel(target *Values, value string) (string, error) {
 	switch level := strings.ToLower(value); level {
-	case "read uncommitted", readCommitted, repeatableRead:
+	case "read uncommitted", readCommitted, repeatableRead, serializable:
 		target.isolationLevel = strings.Clone(level)
 		return level, nil
-	case "serializable":
-		return "", sqlerror.NewUnsupported("the isolation level SERIALIZABLE")
 	}
 	return "", errors.New("the value is not an isolation level")
 }

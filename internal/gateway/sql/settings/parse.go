@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
@@ -25,6 +27,18 @@ func acceptOnly(choices ...string) func(*Values, string) (string, error) {
 		}
 		return value, nil
 	}
+}
+
+func applyReplicationRole(target *Values, value string) (string, error) {
+	value = strings.ToLower(value)
+	if !slices.Contains([]string{"origin", "replica", "local"}, value) {
+		return "", sqlerror.Newf(pgerrcode.InvalidParameterValue, "expected origin, replica or local")
+	}
+	target.IsReplica = value == "replica"
+	if target.IsReplica && target.values[superuserSetting] == "off" {
+		return "", sqlerror.Newf(pgerrcode.InsufficientPrivilege, "only a superuser can set it")
+	}
+	return value, nil
 }
 
 func formatBoolean(value bool) string {
@@ -82,6 +96,7 @@ type unit struct {
 var (
 	countUnits       = []unit{{"", 1}}
 	memoryUnits      = []unit{{"TB", 1 << 40}, {"GB", 1 << 30}, {"MB", 1 << 20}, {"kB", 1 << 10}, {"B", 1}, {"", 1}}
+	kilobyteUnits    = []unit{{"TB", 1 << 30}, {"GB", 1 << 20}, {"MB", 1 << 10}, {"kB", 1}, {"", 1}}
 	millisecondUnits = []unit{{"d", 86_400_000}, {"h", 3_600_000}, {"min", 60_000}, {"s", 1000}, {"ms", 1}, {"", 1}}
 )
 
@@ -105,6 +120,15 @@ func parseQuantity(text string, units []unit, minimum int) (quantity int, canoni
 	}
 	largest := units[slices.IndexFunc(units, func(u unit) bool { return quantity%u.factor == 0 })]
 	return quantity, strconv.Itoa(quantity/largest.factor) + largest.name, nil
+}
+
+func applyTempFileLimit(target *Values, value string) (string, error) {
+	kilobytes, text, err := parseQuantity(value, kilobyteUnits, -1)
+	target.TempFileLimitBytes = int64(kilobytes) << 10
+	if kilobytes < 0 {
+		target.TempFileLimitBytes, text = -1, "-1"
+	}
+	return text, err
 }
 
 func parseDuration(text string) (duration time.Duration, canonical string, err error) {

@@ -31,8 +31,9 @@ func NewState(layers ...map[string]string) (*State, error) {
 }
 
 // NewSessionState is NewState for a role that has logged in.
-func NewSessionState(role *catalog.Object, layers ...map[string]string) (*State, error) {
+func NewSessionState(role *catalog.Object, isStandby func() bool, layers ...map[string]string) (*State, error) {
 	initial := *defaultValues
+	initial.isStandby = isStandby
 	initial.values = map[string]string{sessionUserSetting: role.Name, superuserSetting: formatBoolean(role.Role.IsSuperuser)}
 	return newState(&initial, layers)
 }
@@ -46,7 +47,12 @@ func newState(initial *Values, layers []map[string]string) (*State, error) {
 			values[strings.ToLower(name)] = value
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(values)) {
+	names := slices.Sorted(maps.Keys(values))
+	if slices.Contains(names, readTimeSetting) {
+		// Its value depends on the time zone.
+		names = append(names, readTimeSetting)
+	}
+	for _, name := range names {
 		var err error
 		initial, err = initial.withValue(name, values[name])
 		if err != nil {
@@ -109,6 +115,10 @@ func (s *State) setValue(name, value string, isLocal bool) error {
 	}
 	if isLocal {
 		return nil
+	}
+	if strings.EqualFold(name, readTimeSetting) {
+		// The text as given may depend on the clock, or on a time zone from SET LOCAL.
+		value = current.values[readTimeSetting]
 	}
 	pending, err := s.pending.withValue(name, value)
 	if err == nil {

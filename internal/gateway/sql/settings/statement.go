@@ -85,8 +85,8 @@ func (s *State) Apply(node *pg.VariableSetStmt) error {
 		}
 		return s.Set(node.Name, value, node.IsLocal)
 	case pg.VariableSetKind_VAR_SET_MULTI:
-		if node.Name == "TRANSACTION SNAPSHOT" {
-			return sqlerror.NewUnsupported("SET TRANSACTION SNAPSHOT")
+		if node.Name == SnapshotClause {
+			return sqlerror.NewUnsupported("SET TRANSACTION SNAPSHOT as a default")
 		}
 		return s.SetTransactionModes(node.Args, node.Name == "TRANSACTION")
 	case pg.VariableSetKind_VAR_RESET_ALL:

@@ -1,7 +1,9 @@
 package settings
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/data/types/textsearch"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
@@ -31,21 +34,31 @@ type Values struct {
 	sizeBytes              int
 	StatementTimeout       time.Duration
 	IdleTransactionTimeout time.Duration
+	ReplicationTimeout     time.Duration
 	MemoryBudgetBytes      int
-	MaxBatchRows           int
-	MaxTransactionBytes    int
-	Location               *time.Location
-	LockTimeout            time.Duration
-	SearchPath             catalog.SearchPathSetting
-	RoleName               string
-	hasISOIntervals        bool
+	// TempFileLimitBytes is -1 for no limit.
+	TempFileLimitBytes  int64
+	MaxBatchRows        int
+	MaxTransactionBytes int
+	Location            *time.Location
+	LockTimeout         time.Duration
+	SearchPath          catalog.SearchPathSetting
+	RoleName            string
+	// IsReplica turns the checks and actions of foreign keys off.
+	IsReplica bool
+	// ReadTime is nil unless queries read the past.
+	ReadTime                *time.Time
+	hasISOIntervals         bool
+	textSearchConfiguration textsearch.Configuration
+	// isStandby describes the cluster at present.
+	isStandby func() bool
 	TransactionModes
 }
 
 var defaultValues = newDefaultValues()
 
 func newDefaultValues() *Values {
-	result := &Values{values: map[string]string{}}
+	result := &Values{values: map[string]string{}, isStandby: func() bool { return false }}
 	for _, setting := range definitions {
 		if setting.apply == nil {
 			continue
@@ -61,7 +74,9 @@ func newDefaultValues() *Values {
 func (s *Values) getValue(setting definition) (value string, isSet bool) {
 	switch setting.name {
 	case readOnlySetting:
-		return formatBoolean(s.IsReadOnly), true
+		return formatBoolean(s.IsReadOnly || s.isStandby()), true
+	case standbySetting:
+		return formatBoolean(s.isStandby()), false
 	case isolationSetting:
 		return s.isolationLevel, true
 	}
@@ -89,7 +104,7 @@ func (s *Values) withValue(name, value string) (*Values, error) {
 	if err != nil {
 		cause := sqlerror.Convert(err)
 		code := pgerrcode.InvalidParameterValue
-		if cause.Code == pgerrcode.FeatureNotSupported {
+		if cause.Code == pgerrcode.FeatureNotSupported || cause.Code == pgerrcode.InsufficientPrivilege {
 			code = cause.Code
 		}
 		return nil, sqlerror.Newf(code, `invalid value for parameter "%s": "%s"`, setting.name, value).WithDetail(cause.Message)
@@ -116,7 +131,7 @@ func (s *Values) Get(name string) (string, error) {
 		return "", err
 	}
 	value, isSet := s.getValue(setting)
-	if !isSet && strings.Contains(name, ".") && setting.defaultValue == "" && !s.customNames[strings.ToLower(name)] {
+	if !isSet && setting.name != readTimeSetting && strings.Contains(name, ".") && setting.defaultValue == "" && !s.customNames[strings.ToLower(name)] {
 		return "", newUnknownSettingError(name)
 	}
 	return value, nil
@@ -133,14 +148,16 @@ func (s *Values) List() (list [][2]string) {
 
 // NewEnvironment returns the environment of a statement whose transaction began at transactionTime.
 func (s *Values) NewEnvironment(transactionTime int64) types.Environment {
-	return types.Environment{Location: s.Location, TransactionTime: transactionTime, HasISOIntervals: s.hasISOIntervals}
+	return types.Environment{
+		Location: s.Location, TransactionTime: transactionTime, HasISOIntervals: s.hasISOIntervals, TextSearchConfiguration: s.textSearchConfiguration,
+	}
 }
 
 // GetApplicationName returns the value of application_name.
 func (s *Values) GetApplicationName() string { return s.values["application_name"] }
 
-// IsSeveritySent reports whether client_min_messages admits a NOTICE or a WARNING.
+// IsSeveritySent reports whether client_min_messages admits a severity below ERROR.
 func (s *Values) IsSeveritySent(severity string) bool {
-	level := s.values["client_min_messages"]
-	return level != "error" && (level != "warning" || severity == "WARNING")
+	levels := []string{"debug", "log", "notice", "warning", "error", "info"}
+	return slices.Index(levels, strings.ToLower(severity)) >= slices.Index(levels, cmp.Or(s.values["client_min_messages"], "notice"))
 }

@@ -63,7 +63,8 @@ func (s *sample) addEntry(key, value []byte) error {
 	}
 	for position, column := range s.row {
 		hash, scaled := uint64(nullHash), math.NaN()
-		if dataType := s.table.Columns[position].Type; !column.IsNull() {
+		// Rows keep the values of a dropped column until an erasure, which must not find them in a later sample.
+		if dataType := s.table.Columns[position].Type; !column.IsNull() && !s.table.Columns[position].IsDropped {
 			hash = catalog.HashValue(dataType, column)
 			if catalog.HaveSameScale(dataType, dataType) {
 				scaled = catalog.ConvertToScale(dataType, column)

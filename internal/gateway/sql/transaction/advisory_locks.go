@@ -8,13 +8,20 @@ import (
 
 // AcquireAdvisoryLock is kv.AdvisoryLocks.Acquire. It sets the request's Timeout and TransactionID.
 func (t *Transaction) AcquireAdvisoryLock(ctx context.Context, request kv.AdvisoryRequest) (isGranted bool, err error) {
-	if err := t.ConfirmSnapshot(ctx); err != nil {
+	if err := t.prepareLockWait(ctx); err != nil {
 		return false, err
 	}
+	request.Timeout, request.TransactionID = t.settings.Current.LockTimeout, t.GetID()
+	return t.advisoryLocks.Acquire(ctx, request)
+}
+
+// prepareLockWait precedes a request for a lock in meta.
+func (t *Transaction) prepareLockWait(ctx context.Context) error {
+	t.getAdvisoryLocks()
+	err := t.ConfirmSnapshot(ctx)
 	// The next statement must see the schema changes of the previous holder.
 	t.hasSnapshotSinceInput = false
-	request.Timeout, request.TransactionID = t.settings.Current.LockTimeout, t.GetID()
-	return t.getAdvisoryLocks().Acquire(ctx, request)
+	return err
 }
 
 // ReleaseAdvisoryLocks calls unlock. A statement that may restart keeps the locks until it ends.
@@ -45,9 +52,15 @@ func (t *Transaction) CheckAdvisoryLocks(ctx context.Context) error {
 	return t.advisoryLocks.CheckNotLost(ctx)
 }
 
+// HoldsExplicitLocks reports whether the session holds locks that need no earlier query of the transaction: advisory ones, or those of LOCK TABLE.
+func (t *Transaction) HoldsExplicitLocks() bool {
+	return t.HasEarlierLocks() || t.advisoryLocks != nil && t.advisoryLocks.IsInUse()
+}
+
 func (t *Transaction) getAdvisoryLocks() *kv.AdvisoryLocks {
 	if t.advisoryLocks == nil {
 		t.advisoryLocks = t.services.Client.NewAdvisoryLocks()
+		t.locks.SetOwner(t.advisoryLocks)
 		if t.writes != nil {
 			t.writes.UseAdvisoryLocks(t.advisoryLocks)
 		}
@@ -62,6 +75,17 @@ func (t *Transaction) RestoreAdvisoryCounts() {
 	}
 }
 
+func (t *Transaction) saveAdvisoryLocks() restoreFunc {
+	saved := 0
+	if t.advisoryLocks != nil {
+		saved = t.advisoryLocks.GetSavepoint()
+	}
+	return func(context.Context) error {
+		t.rollBackAdvisoryLocks(saved)
+		return nil
+	}
+}
+
 func (t *Transaction) rollBackAdvisoryLocks(savepoint int) {
 	if t.advisoryLocks != nil {
 		t.advisoryLocks.RollBackTo(savepoint)
@@ -71,6 +95,7 @@ func (t *Transaction) rollBackAdvisoryLocks(savepoint int) {
 // Close rolls back the transaction, and releases the session's advisory locks.
 func (t *Transaction) Close() {
 	t.Rollback()
+	t.locks.Close()
 	if t.advisoryLocks != nil {
 		t.advisoryLocks.Close()
 	}

@@ -4,26 +4,29 @@ import (
 	"cmp"
 	"context"
 
+	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/foreignkey"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
 )
 
-// ObserveRows follows BeginWrites, and returns the observer of the statement's changes to table, or nil.
-func (t *Transaction) ObserveRows(table *catalog.Table) mutation.RowObserver {
-	t.keyChanges = foreignkey.NewRecorder(t.schema, table, t.keyStatement)
-	if t.keyChanges == nil {
+// ObserveRows follows BeginWrites, and returns the observer of the statement's changes to table, or nil. A later call ends its use.
+func (t *Transaction) ObserveRows(table *catalog.Table, environment *types.Environment) mutation.RowObserver {
+	recorder := foreignkey.NewRecorder(t.schema, table, t.keyStatement, environment)
+	if recorder == nil || t.settings.Current.IsReplica {
 		return nil
 	}
-	t.foreignKeys.FollowRenames(t.schema)
+	t.keyChanges = t.keyChanges.ContinueWith(recorder)
+	t.effects.foreignKeys.FollowRenames(t.schema)
 	return t.keyChanges
 }
 
 // HasPendingKeyChecks reports whether checks or actions of foreign keys will run before the commit. They are
 // statements of their own, so the current one must have ended by then.
 func (t *Transaction) HasPendingKeyChecks() bool {
-	return t.keyChanges.GetSizeBytes() > 0 || t.foreignKeys.HasDeferredChecks()
+	return t.keyChanges.GetSizeBytes() > 0 || t.effects.foreignKeys.HasDeferredChecks()
 }
 
 // EnforceForeignKeys follows a client's statement, whose query is closed and whose writes are prepared.
@@ -31,7 +34,7 @@ func (t *Transaction) EnforceForeignKeys(ctx context.Context) error {
 	if t.keyChanges == nil {
 		return nil
 	}
-	return t.foreignKeys.Enforce(foreignKeyHost{t, ctx}, t.takeKeyChanges())
+	return t.effects.foreignKeys.Enforce(foreignKeyHost{t, ctx}, t.takeKeyChanges())
 }
 
 func (t *Transaction) takeKeyChanges() *foreignkey.Recorder {
@@ -46,12 +49,12 @@ func (t *Transaction) SetConstraints(ctx context.Context, names []string, isDefe
 	if err != nil {
 		return err
 	}
-	return t.foreignKeys.SetConstraints(foreignKeyHost{t, ctx}, schema, names, isDeferred)
+	return t.effects.foreignKeys.SetConstraints(foreignKeyHost{t, ctx}, schema, names, isDeferred)
 }
 
 // checkDeferredConstraints works on a copy of the queue, so that a retry of the transaction defers the same checks.
 func (t *Transaction) checkDeferredConstraints(ctx context.Context) error {
-	defer func(saved foreignkey.Queue) { t.foreignKeys = saved }(t.foreignKeys)
+	defer func(saved foreignkey.Queue) { t.effects.foreignKeys = saved }(t.effects.foreignKeys)
 	return t.SetConstraints(ctx, nil, false)
 }
 
@@ -61,7 +64,7 @@ func (t *Transaction) ValidateForeignKey(reference *catalog.Reference) error {
 	return foreignkey.Validate(foreignKeyHost{Transaction: t}, reference)
 }
 
-// ValidateImportedTable is a ddl.ImportValidator. The transaction must have no other statement.
+// ValidateImportedTable implements jobs.ImportHost. The transaction must have no other statement.
 func (t *Transaction) ValidateImportedTable(ctx context.Context, imported *catalog.Table) error {
 	t.ReleaseSnapshot()
 	defer t.ReleaseSnapshot()
@@ -96,10 +99,27 @@ func (h foreignKeyHost) RunStatement(statement foreignkey.Statement) (rows [][]t
 	return rows, h.takeKeyChanges(), err
 }
 
+func (h foreignKeyHost) BeginParentLocks() foreignkey.ParentLocker {
+	h.BeginWrites(kv.Statement{IsPlainInsert: true})
+	return h
+}
+
+func (h foreignKeyHost) TryUseParent(table *catalog.Table) bool {
+	if h.schemaChanges != nil || h.isAtVersion3() {
+		return false
+	}
+	isLocked := h.locks.IsHeld(table.ID, metapb.ModeRowShare) || h.locks.TryAcquireLocally(table.ID, metapb.ModeRowShare, false) && !h.mayLackLockHolder()
+	return isLocked && h.UseTable(h.ctx, table, AddsRows, false) == nil
+}
+
+func (h foreignKeyHost) LockParents(keys [][]byte) (areLocked bool, err error) {
+	return h.writes.EndStatementWithReferences(h.ctx, keys)
+}
+
 func (h foreignKeyHost) TakeWriteSavepoint() (undo func() error) {
-	savepoint, writtenBytes, writtenRowCount := h.writes.GetSavepoint(), h.writtenBytes, h.writtenRowCount
+	savepoint, written := h.writes.GetSavepoint(), h.effects.written
 	return func() error {
-		h.writtenBytes, h.writtenRowCount = writtenBytes, writtenRowCount
+		h.effects.written = written
 		return h.writes.RollBackTo(h.ctx, savepoint)
 	}
 }

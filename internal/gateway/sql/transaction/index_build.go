@@ -3,7 +3,6 @@ package transaction
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/jackc/pgerrcode"
 
@@ -27,9 +26,8 @@ func (t *Transaction) DeferDuplicate(table *catalog.Table, err error) error {
 	if index == nil || index.State != catalog.IndexBuilding {
 		return err
 	}
-	// The build stops the table's earlier writers, and may need a table lock of this transaction.
-	hasUsedTable := slices.ContainsFunc(t.writtenTables[:t.statement.usedTableCount], func(used *catalog.Table) bool { return used.ID == table.ID })
-	if hasUsedTable || t.schemaChanges != nil || !t.writes.RestartsOnConflict() {
+	// The build waits for the table's earlier writers, and may need a table lock of this transaction.
+	if t.statement.effects.written.hasTable(table.ID) || t.schemaChanges != nil || !t.writes.RestartsOnConflict() {
 		return sqlerror.Newf(pgerrcode.SerializationFailure, `a row conflicts in index "%s", which a concurrent transaction is building`, index.Name)
 	}
 	t.statement.awaitedBuild = &indexBuild{table.ID, index.ID}
@@ -47,7 +45,8 @@ func (t *Transaction) waitForIndexBuild(ctx context.Context) error {
 	if err := t.writes.RollBackTo(ctx, t.writes.GetSavepoint()); err != nil {
 		return err
 	}
+	t.locks.RollBackTo(t.statement.locks)
 	ctx, cancel := t.writes.WithLockTimeout(ctx)
 	defer cancel()
-	return t.services.Schemas.WaitForIndexBuild(ctx, build.tableID, build.indexID)
+	return t.services.Schemas.WaitForIndexBuild(ctx, t, build.tableID, build.indexID)
 }

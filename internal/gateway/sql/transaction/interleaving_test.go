@@ -50,7 +50,9 @@ func TestInterleavingsMatchPostgres(t *testing.T) {
 						continue
 					}
 					t.Run(title, func(t *testing.T) {
-						require.Equal(t, postgres.runScenario(t, level, paragraphs[0], steps), ordex.runScenario(t, level, paragraphs[0], steps))
+						finishedNames := map[int][]string{}
+						expected := postgres.runScenario(t, level, paragraphs[0], steps, finishedNames)
+						require.Equal(t, expected, ordex.runScenario(t, level, paragraphs[0], steps, finishedNames))
 					})
 				}
 			}
@@ -86,13 +88,14 @@ func countLockWaiters(t *testing.T, c *cluster.Cluster) int {
 }
 
 // runScenario starts each step once all earlier ones have finished or are blocked. It returns, for each step,
-// the outputs of those that finished with it.
-func (s server) runScenario(t *testing.T, level, setup, steps string) string {
+// the outputs of those that finished with it. finishedNames gets those sessions by step index. A later run waits for them,
+// since a session may still count as blocked just after its lock was granted.
+func (s server) runScenario(t *testing.T, level, setup, steps string, finishedNames map[int][]string) string {
 	owner := sqltest.Connect(t, s.dsns[0])
 	owner.MustRun("CREATE TABLE IF NOT EXISTS ticks (id int);" + setup)
 	clients, outputs := map[string]*sqltest.Client{}, map[string]chan string{}
 	var transcript strings.Builder
-	for step := range strings.SplitSeq(steps, "\n") {
+	for stepIndex, step := range strings.Split(steps, "\n") {
 		name, text, _ := strings.Cut(step, ": ")
 		require.Nil(t, outputs[name], "session %s is blocked after:\n%s", name, &transcript)
 		if clients[name] == nil {
@@ -106,12 +109,17 @@ func (s server) runScenario(t *testing.T, level, setup, steps string) string {
 		client, output := clients[name], make(chan string, 1)
 		outputs[name] = output
 		go func() { output <- client.Run(strings.Replace(text, "BEGIN", "BEGIN; SELECT", 1)) }()
-		s.waitUntilSettled(t, outputs, strings.Contains(text, "_timeout"), output)
+		if strings.Contains(text, "_timeout") {
+			finishedNames[stepIndex] = append(finishedNames[stepIndex], name)
+		}
+		s.waitUntilSettled(t, outputs, finishedNames[stepIndex], step)
 		fmt.Fprintln(&transcript, step)
 		for _, finished := range slices.Sorted(maps.Keys(outputs)) {
 			if len(outputs[finished]) > 0 {
 				fmt.Fprintf(&transcript, "    %s -> %q\n", finished, <-outputs[finished])
+				require.False(t, clients[finished].IsClosed(), "session %s of %s timed out after:\n%s", finished, s.dsns[0], &transcript)
 				delete(outputs, finished)
+				finishedNames[stepIndex] = append(finishedNames[stepIndex], finished)
 			}
 		}
 	}
@@ -122,13 +130,14 @@ func (s server) runScenario(t *testing.T, level, setup, steps string) string {
 	return transcript.String()
 }
 
-// waitUntilSettled returns once every session without an output waits for a lock. A step with a timeout must have its output.
-func (s server) waitUntilSettled(t *testing.T, outputs map[string]chan string, hasTimeout bool, output chan string) {
+// waitUntilSettled returns once every session without an output waits for a lock. Those in requiredNames must have their outputs.
+func (s server) waitUntilSettled(t *testing.T, outputs map[string]chan string, requiredNames []string, step string) {
 	require.Eventually(t, func() bool {
 		runningCount := 0
 		for _, other := range outputs {
 			runningCount += 1 - len(other)
 		}
-		return (!hasTimeout || len(output) > 0) && (runningCount == 0 || runningCount == s.countWaiters())
-	}, sqltest.Timeout, time.Millisecond)
+		isRunning := func(name string) bool { return outputs[name] != nil && len(outputs[name]) == 0 }
+		return !slices.ContainsFunc(requiredNames, isRunning) && (runningCount == 0 || runningCount == s.countWaiters())
+	}, sqltest.Timeout, time.Millisecond, "sessions %v must finish with step %q", requiredNames, step)
 }

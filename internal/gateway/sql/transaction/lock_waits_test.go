@@ -15,10 +15,12 @@ func TestLockWaits(t *testing.T) {
 	runPairTests(t, map[string]func(clientPair){
 		"a shared request overtakes one that waits for it":  testSharedRequestOvertakes,
 		"a deadlock is found among many holders":            testDeadlockAmongManyHolders,
+		"the victims of a deadlock queue behind the others": testDeadlockWithQueuedStatements,
 		"a statement is described after a migration":        testDescriptionAfterMigration,
 		"a statement keeps the rows that it has waited for": testPartialLocks,
 		"a duplicate key is checked again after a wait":     testDuplicateAfterWait,
 		"DO NOTHING ends although rows keep being deleted":  testDoNothingEnds,
+		"KEY SHARE refuses a row that was inserted again":   testKeyShareAfterReinsertion,
 		"a retry forgets the parents of its first attempt":  testRetryForgetsParents,
 	})
 }
@@ -55,6 +57,23 @@ func testDeadlockAmongManyHolders(c clientPair) {
 			holder.MustRun("ROLLBACK")
 		}
 	})
+}
+
+func testDeadlockWithQueuedStatements(c clientPair) {
+	c.first.MustRun("CREATE TABLE items (id int PRIMARY KEY, amount int) WITH (split_points = '2'); CREATE SEQUENCE evaluations")
+	c.first.MustRun("INSERT INTO items VALUES (1, 0), (2, 0)")
+	c.first.MustRun("BEGIN; UPDATE items SET amount = 1 WHERE id = 2")
+	var running sync.WaitGroup
+	for index, text := range []string{"SELECT amount FROM items ORDER BY id FOR UPDATE", "UPDATE items SET amount = nextval('evaluations')"} {
+		waiter := c.connect()
+		running.Go(func() { waiter.MustRun("BEGIN; " + text + "; COMMIT") })
+		c.waitForWaiters(index + 1)
+	}
+	c.first.Expect("UPDATE items SET amount = 1 WHERE id = 1", "UPDATE 1")
+	c.first.MustRun("COMMIT")
+	running.Wait()
+	// The update has not used up its 32 restarts.
+	c.observer.Expect("SELECT max(amount) < 32 FROM items", "t")
 }
 
 func testDescriptionAfterMigration(c clientPair) {
@@ -148,4 +167,17 @@ func testRetryForgetsParents(c clientPair) {
 	running.Wait()
 	rival.MustRun("DELETE FROM customers")
 	c.first.Expect("INSERT INTO orders VALUES (1, 7)", "ERROR 23503")
+}
+
+func testKeyShareAfterReinsertion(c clientPair) {
+	// The scan prepares the deletion before the insert. Locks above a transaction's limit are checked when they are logged.
+	for separator, rowCount := range map[string]int{"": 2, "COMMIT; BEGIN": 2, "SELECT count(*) FROM items": 2, "SELECT 1": 17_000} {
+		c.first.MustRun(fmt.Sprintf("%s; INSERT INTO items SELECT generate_series(2, %d), 200", createItems, rowCount))
+		c.first.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM items WHERE id = 1")
+		c.second.MustRun("BEGIN; DELETE FROM items WHERE id = 2; " + separator + "; " + insertItem + "; COMMIT")
+		c.second.MustRun("UPDATE items SET amount = 0 WHERE id <= 2")
+		c.first.Expect("SELECT amount FROM items WHERE id = 1 FOR KEY SHARE", "100")
+		c.first.Expect("SELECT amount FROM items FOR KEY SHARE", "ERROR 40001")
+		c.first.MustRun("ROLLBACK")
+	}
 }

@@ -60,7 +60,13 @@ func (t *Transaction) GetPrincipal() *catalog.Principal {
 	if t.keyStatement != nil {
 		return t.getKnownCatalog().NewPrincipal(t.keyStatement.GetOwnerID())
 	}
-	return t.getIdentity().current
+	return cmp.Or(t.viewOwner, t.getIdentity().current)
+}
+
+// ActAsOwner makes the owner of the materialized view with the ID the current user, until restore is called.
+func (t *Transaction) ActAsOwner(viewID uint32) (restore func()) {
+	t.viewOwner = t.schema.NewPrincipal(t.schema.GetEntry(viewID).GetProperties().GetOwnerID())
+	return func() { t.viewOwner = nil }
 }
 
 // GetLoginPrincipal returns the session user.

@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -10,33 +11,59 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
-	"ordex.invalid/ordex.git/internal/gateway/sql/foreignkey"
 	"ordex.invalid/ordex.git/internal/gateway/sql/settings"
 )
 
 const (
 	maxSavepointCount = 10_000
-	savepointBytes    = 256
+	savepointBytes    = 512
 	// releaseTimeout bounds how long an error waits for the release of locks before it is reported.
 	releaseTimeout = time.Second
 )
 
+// restoreFunc returns one component of a transaction to a savepoint. It is idempotent.
+type restoreFunc func(context.Context) error
+
 // savepoint is what ROLLBACK TO restores. The snapshot is not part of it.
 type savepoint struct {
 	name string
-	// lastPortalNumber is that of the last portal that was opened before it.
-	lastPortalNumber                uint64
-	settings                        settings.Savepoint
-	writes                          kv.Savepoint
-	advisoryLocks                   int
-	writtenTableCount, writtenBytes int
-	writtenTableIDCount             int
-	// totalBytes is the memory of this savepoint and the earlier ones.
-	totalBytes   int
-	foreignKeys  foreignkey.Queue
-	copiedTables []copiedTable
+	// components are restored in order, by an error already, which lets the others of a deadlock go on.
+	components []restoreFunc
+	settings   settings.Savepoint
+	writes     kv.Savepoint
 	// schemaChanges is nil if the transaction had none.
 	schemaChanges *ddl.Savepoint
+	// totalBytes is the memory of this savepoint and the earlier ones.
+	totalBytes int
+}
+
+// saveComponents lists all state that a savepoint restores, apart from the catalog.
+func (t *Transaction) saveComponents(added *savepoint) []restoreFunc {
+	// Table locks precede the writes, whose undo tells meta that the earlier reports of those locks are outdated.
+	return []restoreFunc{t.savePortals(), t.saveSettings(added.settings), t.saveObjectLocks(), t.saveWrites(added.writes), t.saveAdvisoryLocks()}
+}
+
+// restoreComponents restores every component, and returns the first error.
+func (s *savepoint) restoreComponents(ctx context.Context) (err error) {
+	for _, restore := range s.components {
+		err = cmp.Or(err, restore(ctx))
+	}
+	return err
+}
+
+func (t *Transaction) savePortals() restoreFunc {
+	lastNumber := t.portals.GetLastNumber()
+	return func(context.Context) error {
+		t.portals.CloseAfter(lastNumber)
+		return nil
+	}
+}
+
+func (t *Transaction) saveSettings(saved settings.Savepoint) restoreFunc {
+	return func(context.Context) error {
+		t.settings.RollBackTo(saved)
+		return nil
+	}
 }
 
 // AddSavepoint runs SAVEPOINT.
@@ -44,33 +71,27 @@ func (t *Transaction) AddSavepoint(ctx context.Context, name string) (err error)
 	if len(t.savepoints) >= maxSavepointCount {
 		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "a transaction can have at most %d unreleased savepoints", maxSavepointCount)
 	}
-	added := savepoint{
-		name: name, lastPortalNumber: t.portals.GetLastNumber(), settings: t.settings.GetSavepoint(),
-		writtenTableCount: len(t.writtenTables), writtenBytes: t.writtenBytes, foreignKeys: t.foreignKeys, copiedTables: t.copiedTables,
-		writtenTableIDCount: len(t.ListWrittenTableIDs()),
-	}
-	if t.writes != nil {
-		added.writes = t.writes.GetSavepoint()
-	}
-	if t.advisoryLocks != nil {
-		added.advisoryLocks = t.advisoryLocks.GetSavepoint()
-	}
+	added := savepoint{name: name, settings: t.settings.GetSavepoint()}
 	if t.schemaChanges != nil {
 		added.schemaChanges, err = t.schemaChanges.TakeSavepoint(ctx)
 		if err != nil {
 			return err
 		}
 	}
-	added.totalBytes = t.GetSavepointBytes() + savepointBytes
-	if len(t.savepoints) == 0 || t.savepoints[len(t.savepoints)-1].settings != added.settings {
+	if t.writes != nil {
+		added.writes = t.writes.GetSavepoint()
+	}
+	var previous savepoint
+	if len(t.savepoints) > 0 {
+		previous = t.savepoints[len(t.savepoints)-1]
+	}
+	added.components = t.saveComponents(&added)
+	added.totalBytes = previous.totalBytes + savepointBytes + added.writes.CountAddedBytes(previous.writes)
+	if len(t.savepoints) == 0 || previous.settings != added.settings {
 		added.totalBytes += t.settings.GetValueBytes()
 	}
 	if added.schemaChanges != nil {
-		var previous *ddl.Savepoint
-		if len(t.savepoints) > 0 {
-			previous = t.savepoints[len(t.savepoints)-1].schemaChanges
-		}
-		added.totalBytes += added.schemaChanges.EstimateAddedBytes(previous)
+		added.totalBytes += added.schemaChanges.EstimateAddedBytes(previous.schemaChanges)
 	}
 	t.savepoints = append(t.savepoints, added)
 	t.settings.FixModes()
@@ -111,13 +132,10 @@ func (t *Transaction) RollBackTo(ctx context.Context, name string) error {
 		return err
 	}
 	target := t.savepoints[index]
-	t.savepoints, t.foreignKeys, t.copiedTables = t.savepoints[:index+1], target.foreignKeys, target.copiedTables
-	t.restorePortalsAndSettings(target)
-	t.writtenTables, t.writtenBytes = t.writtenTables[:target.writtenTableCount], target.writtenBytes
-	if err := t.rollBackWritesAndFences(ctx, target); err != nil {
+	t.savepoints = t.savepoints[:index+1]
+	if err := target.restoreComponents(ctx); err != nil {
 		return err
 	}
-	t.rollBackAdvisoryLocks(target.advisoryLocks)
 	if err := t.restoreSchema(target.schemaChanges); err != nil {
 		return err
 	}
@@ -125,32 +143,27 @@ func (t *Transaction) RollBackTo(ctx context.Context, name string) error {
 	return nil
 }
 
-// releaseAfterError follows an error. The locks after target are released without waiting for ROLLBACK TO,
-// which lets the others of a deadlock go on.
+// RunInSavepoint calls run, which runs whole statements, also in an implicit transaction. If run fails, it undoes those and
+// returns the error as failure. After err, the transaction must fail or return to an earlier savepoint.
+func (t *Transaction) RunInSavepoint(ctx context.Context, run func() error) (failure, err error) {
+	const name = "" // No SQL identifier is empty.
+	if err := t.AddSavepoint(ctx, name); err != nil {
+		return nil, err
+	}
+	if failure = run(); failure != nil && ctx.Err() == nil {
+		defer t.setStatus(t.GetStatus())
+		t.keyChanges = nil
+		err = t.RollBackTo(ctx, name)
+	}
+	return failure, cmp.Or(err, t.ReleaseSavepoint(name), context.Cause(ctx))
+}
+
+// releaseAfterError releases the locks after target without waiting for ROLLBACK TO. It also restores the settings, so that
+// a later timeout does not apply to that statement.
 func (t *Transaction) releaseAfterError(target savepoint) {
-	t.restorePortalsAndSettings(target)
 	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
 	defer cancel()
-	_ = t.rollBackWritesAndFences(ctx, target) // ROLLBACK TO repeats it.
-	t.rollBackAdvisoryLocks(target.advisoryLocks)
-}
-
-func (t *Transaction) rollBackWritesAndFences(ctx context.Context, target savepoint) (err error) {
-	t.withdrawWrittenTables(target.writtenTableIDCount)
-	if t.writes != nil {
-		err = t.writes.RollBackTo(ctx, target.writes)
-	}
-	if err == nil && t.schemaChanges != nil {
-		err = t.schemaChanges.RemoveFencesAfter(ctx, target.schemaChanges)
-	}
-	return err
-}
-
-// restorePortalsAndSettings also follows an error, so that a timeout which was set after target does not
-// apply to ROLLBACK TO.
-func (t *Transaction) restorePortalsAndSettings(target savepoint) {
-	t.portals.CloseAfter(target.lastPortalNumber)
-	t.settings.RollBackTo(target.settings)
+	_ = target.restoreComponents(ctx) // ROLLBACK TO repeats it.
 }
 
 func (t *Transaction) restoreSchema(target *ddl.Savepoint) error {

@@ -8,6 +8,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
 )
@@ -36,24 +37,41 @@ func (t *Transaction) BeginSchemaChange(ctx context.Context, command string) err
 		return err
 	}
 	t.markSnapshotUsed()
+	t.trackAccess(true)
 	// The commit checks the change against a snapshot that is no later than this one, and keeps that pinned.
-	t.GetWrites()
+	if err := t.GetWrites().StopDeferring(ctx); err != nil {
+		return t.ConvertWriteError(err)
+	}
 	if t.schemaChanges == nil {
 		t.schemaChanges = t.services.Schemas.Begin(t, schema)
 	}
 	return nil
 }
 
-// ChangeSchema runs a schema statement. isAlone reports that it is the only statement of the transaction.
-func (t *Transaction) ChangeSchema(ctx context.Context, node *pg.Node, evaluation *expr.Context, isAlone bool) (isRetryable bool, err error) {
-	t.foreignKeys.FollowRenames(t.schemaChanges.GetCatalog())
-	err = t.schemaChanges.Execute(t.GuardCommits(ctx), node, evaluation, isAlone)
+// ChangeSchema runs a schema statement. isOnlyStatement reports that it is the only statement of the transaction.
+func (t *Transaction) ChangeSchema(ctx context.Context, node *pg.Node, evaluation *expr.Context, isOnlyStatement bool) (isRetryable bool, err error) {
+	t.effects.foreignKeys.FollowRenames(t.schemaChanges.GetCatalog())
+	err = t.schemaChanges.Execute(t.GuardCommits(ctx), node, evaluation, isOnlyStatement)
 	t.schema = t.schemaChanges.GetCatalog()
 	if err == nil {
-		t.foreignKeys.FollowSchemaChange(t.schema, node.GetRenameStmt().GetNewname(), t.schemaChanges.IsForeignKeyNew)
+		t.effects.foreignKeys.FollowSchemaChange(t.schema, node.GetRenameStmt().GetNewname(), t.schemaChanges.IsForeignKeyNew)
+	}
+	if errors.Is(err, ddl.ErrChangedDuringLockWait) {
+		// A retry without the locks could meet another change.
+		t.locks.retained = t.locks.GetSavepoint()
+		return true, err
 	}
 	// A retry would scan the table again, only to meet the same writers.
-	return !t.schemaChanges.RequiresNoWrites() || errors.Is(err, ddl.ErrChangedDuringLockWait), err
+	return !t.schemaChanges.RequiresNoWrites(), err
+}
+
+// BeginTableLoad follows the ChangeSchema that has created or emptied a table, and precedes the same statement's writes of its rows.
+// No other transaction can write to the new indexes, so nothing restarts the statement.
+func (t *Transaction) BeginTableLoad(ctx context.Context, tableID uint32) (*catalog.Table, error) {
+	table := t.schema.GetEntry(tableID).(*catalog.Table)
+	t.effects.written.tables = append(t.effects.written.tables, table)
+	t.BeginWrites(kv.Statement{IsPlainInsert: true})
+	return table, t.schemaChanges.StageIndexes(ctx)
 }
 
 // HasChangedSequence reports whether the commit stores the sequence with the ID.
@@ -63,6 +81,9 @@ func (t *Transaction) HasChangedSequence(id uint32) bool {
 
 // AssignSequence runs setval. It takes effect at once or, if the transaction has itself altered the sequence, with the commit.
 func (t *Transaction) AssignSequence(ctx context.Context, target *catalog.Object, value int64, isCalled bool) error {
+	if err := t.LockSequence(ctx, target.ID); err != nil {
+		return err
+	}
 	ctx = t.GuardCommits(ctx)
 	if t.schemaChanges != nil {
 		err := t.schemaChanges.AssignSequence(ctx, target, value, isCalled)

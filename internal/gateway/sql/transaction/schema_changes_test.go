@@ -50,10 +50,10 @@ func runPairTests(t *testing.T, tests map[string]func(clientPair)) {
 func TestConcurrentSchemaChanges(t *testing.T) {
 	t.Parallel()
 	runPairTests(t, map[string]func(clientPair){
-		"ROLLBACK TO removes a table's write fence":       testRollbackRemovesFence,
+		"ROLLBACK TO releases a table's lock":             testRollbackReleasesLock,
 		"other changes of a table wait for a migration":   testChangeWaitsForMigration,
 		"a truncated row is no duplicate":                 testTruncatedRowIsNoDuplicate,
-		"an update of no row tolerates a schema change":   testEmptyUpdateToleratesChange,
+		"a change waits for an update of no row":          testChangeWaitsForEmptyUpdate,
 		"a writer waits for a migration":                  testWriterWaitsForMigration,
 		"a migration fails if its copy missed a write":    testCopyMissesWrite,
 		"a migration without a copy ignores writes":       testMigrationWithoutCopy,
@@ -90,7 +90,7 @@ func testWriterWaitsForMigration(c clientPair) {
 	}
 }
 
-func testRollbackRemovesFence(c clientPair) {
+func testRollbackReleasesLock(c clientPair) {
 	for _, ending := range []string{"ROLLBACK TO attempt", "SELECT 1 / 0"} {
 		c.first.MustRun(createItems + ";" + createFamily)
 		c.second.MustRun(beginReadCommitted + "INSERT INTO parents VALUES (3)")
@@ -126,16 +126,11 @@ func testTruncatedRowIsNoDuplicate(c clientPair) {
 	}
 }
 
-func testEmptyUpdateToleratesChange(c clientPair) {
-	const updateNoRow = "UPDATE items SET amount = 0 WHERE id = 9; "
-	for writes, expected := range map[string]string{
-		updateNoRow: "COMMIT", updateNoRow + insertItem: "ERROR 40001", insertItem + ";" + updateNoRow: "ERROR 40001",
-	} {
-		c.first.MustRun(createItems + ";" + createFamily)
-		c.first.MustRun(beginReadCommitted + "INSERT INTO parents VALUES (3); " + writes)
-		c.second.MustRun("CREATE INDEX ON items (amount)")
-		c.first.Expect("COMMIT", expected)
-	}
+func testChangeWaitsForEmptyUpdate(c clientPair) {
+	c.first.MustRun(createItems)
+	c.first.MustRun(beginReadCommitted + "UPDATE items SET amount = 0 WHERE id = 9")
+	c.expectAfterWait(c.second, "CREATE INDEX ON items (amount)", "CREATE INDEX", func() { c.first.MustRun(insertItem + "; COMMIT") })
+	c.first.Expect("SELECT id FROM items WHERE amount = 200", "2")
 }
 
 func testCopyMissesWrite(c clientPair) {
@@ -239,13 +234,12 @@ func testDeferredCheckAfterRename(c clientPair) {
 }
 
 func testOwnWritesAfterSchemaChange(c clientPair) {
-	for change, expected := range map[string]string{
-		"CREATE INDEX ON items (amount)": "ERROR 40001", "ALTER TABLE items ALTER amount TYPE numeric": "ERROR 40001", "ANALYZE items": "2",
-	} {
+	const readItem = "SELECT id FROM items WHERE amount = 200"
+	for change, expected := range map[string]string{"CREATE INDEX ON items (amount)": "CREATE INDEX", "ALTER TABLE items ALTER amount TYPE numeric": "ALTER TABLE"} {
 		c.first.MustRun(createItems)
 		c.first.MustRun(beginReadCommitted + insertItem)
-		c.second.MustRun(change)
-		c.first.Expect("SELECT id FROM items WHERE amount = 200", expected)
-		c.first.MustRun("ROLLBACK")
+		c.second.MustRun("ANALYZE items")
+		c.expectAfterWait(c.second, change, expected, func() { c.first.Expect(readItem+"; COMMIT", "2\nCOMMIT") })
+		c.first.Expect(readItem, "2")
 	}
 }

@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -20,7 +21,7 @@ func (t *Transaction) IsSnapshotUsed() bool { return t.isSnapshotUsed }
 // GetCatalog returns the transaction's catalog. It takes the snapshot if there is none.
 func (t *Transaction) GetCatalog(ctx context.Context) (schema *catalog.Catalog, err error) {
 	if t.schema == nil {
-		err = t.reader.Begin(ctx)
+		err = t.takeSnapshot(ctx)
 		if err == nil {
 			err = t.loadCatalog()
 		}
@@ -59,6 +60,16 @@ func (t *Transaction) loadCatalog() error {
 	return err
 }
 
+// RenewSnapshot implements ddl.Host.
+func (t *Transaction) RenewSnapshot(ctx context.Context) error {
+	if !t.MayChangeSnapshot() {
+		return nil
+	}
+	t.dropSnapshot()
+	_, err := t.GetCatalog(ctx)
+	return err
+}
+
 // dropSnapshot unpins the snapshot. The transaction goes on at the next one.
 func (t *Transaction) dropSnapshot() {
 	t.reader.ReleaseSnapshot()
@@ -89,7 +100,11 @@ func (t *Transaction) DetachReader() *kv.Reader {
 
 // UseSnapshot must precede a statement's first read or write, and follow GetCatalog.
 func (t *Transaction) UseSnapshot(ctx context.Context) error {
+	if err := t.checkIsolationLevel(); err != nil {
+		return err
+	}
 	t.markSnapshotUsed()
+	t.trackAccess(t.keyStatement != nil)
 	if t.schemaChanges == nil {
 		return nil
 	}
@@ -113,34 +128,45 @@ func (t *Transaction) ReleaseUnusedSnapshot() {
 	}
 }
 
-// ReleaseSnapshot discards the uncommitted writes and schema changes, and unpins the snapshot.
+// ReleaseSnapshot discards the uncommitted writes and schema changes with their locks, and unpins the snapshot.
 func (t *Transaction) ReleaseSnapshot() {
-	if t.writes != nil {
-		t.writes.RollbackAndWait()
-		t.id.Store(0)
-		t.writeMemory.Release(t.services.Pool)
-		clear(t.writtenTables)
-		t.writes, t.writtenTables = nil, t.writtenTables[:0]
-		t.writtenBytes, t.writtenRowCount, t.lockedTableIDs = 0, 0, t.lockedTableIDs[:0]
-	}
+	t.discardWrites()
 	if t.schemaChanges != nil {
 		t.schemaChanges.Rollback()
 		t.schemaChanges = nil
 	}
 	t.dropSnapshot()
-	t.isSnapshotUsed, t.keyChanges, t.copiedTables, t.assignments = false, nil, nil, nil
-	t.firstSequenceUse, t.usedFenceEntries, t.withdrawnTableIDs = sequenceUse{}, nil, nil
-	t.usedSequenceIDs.truncate(0)
-	t.writtenTableIDs.truncate(0)
-	t.foreignKeys.DiscardChecks()
+	t.isSnapshotUsed, t.keyChanges, t.assignments = false, nil, nil
+	t.effects.reads, t.effects.written = nil, writeSet{}
+	t.usedSequenceLockEntries, t.access = nil, nil
+	t.reader.TrackAccess(nil, false, false)
+	t.locks.ReleaseAfter(t.locks.retained)
+	t.effects.foreignKeys.DiscardChecks()
 	// The statements of foreign keys have saved a state with the discarded writes, which a retry must not restore.
 	t.saveStatementStart()
 }
 
+func (t *Transaction) discardWrites() {
+	if t.writes != nil {
+		t.writes.RollbackAndWait()
+		t.id.Store(0)
+		t.writeMemory.Release(t.services.Pool)
+		t.writes, t.lockedTableIDs = nil, t.lockedTableIDs[:0]
+	}
+}
+
 // BeginTentative pins the gateway's latest timestamp while the snapshot call is in flight. EndTentative
 // must follow unless it fails.
-func (t *Transaction) BeginTentative(ctx context.Context) error {
-	if err := t.reader.BeginTentative(ctx); err != nil {
+func (t *Transaction) BeginTentative(ctx context.Context, isWriting bool) error {
+	if t.isReadingPast() {
+		_, err := t.GetCatalog(ctx)
+		return err
+	}
+	begin := (*kv.Reader).BeginTentative
+	if isWriting || t.writes != nil {
+		begin = (*kv.Reader).BeginTentativeWrite
+	}
+	if err := begin(t.reader, ctx); err != nil {
 		return err
 	}
 	err := t.loadCatalog()
@@ -154,6 +180,13 @@ func (t *Transaction) SkipConfirmation() {
 	if t.hasSnapshotSinceInput && t.writes != nil {
 		t.reader.SkipConfirmation()
 	}
+}
+
+// MayWriteTentatively reports whether a statement that depends on no snapshot of rows can lock its keys before EndTentative.
+// A transaction's first insert cannot, since a preceding schema change would restart it and leave a gap in its sequences.
+// Nor can a restarted statement, which would lose its locks and its position in their queues if the snapshot were outdated.
+func (t *Transaction) MayWriteTentatively(isInsert bool) bool {
+	return (t.writes != nil || !isInsert) && !t.statement.hasBegunWrites && t.schemaChanges == nil && t.hasSnapshotPerStatement() && !t.isAtVersion3()
 }
 
 // ConfirmSnapshot waits until a tentative snapshot is confirmed. It must precede every side effect of
@@ -170,19 +203,33 @@ func (t *Transaction) ConfirmSnapshot(ctx context.Context) error {
 	return t.confirmationError
 }
 
-// EndTentative reports whether the reads since BeginTentative stand (I1). If not, it calls discardReads,
-// and the transaction has the real snapshot or, after an error, none.
-func (t *Transaction) EndTentative(ctx context.Context, discardReads func()) (isConfirmed bool, err error) {
-	err = t.ConfirmSnapshot(ctx)
+// EndTentative returns nil if the reads since BeginTentative stand (I1). If not, it calls discardReads. The transaction
+// then has the real snapshot if the error is kv.ErrTentativeReadsInvalid, and otherwise none.
+func (t *Transaction) EndTentative(ctx context.Context, discardReads func()) error {
+	err := t.ConfirmSnapshot(ctx)
 	if err == nil {
-		return true, nil
+		return nil
 	}
 	t.confirmationError = nil
 	discardReads()
-	if errors.Is(err, kv.ErrTentativeReadsInvalid) {
-		return false, t.loadCatalog()
+	if err = cmp.Or(t.undoTentativeWrites(ctx), err); errors.Is(err, kv.ErrTentativeReadsInvalid) {
+		return cmp.Or(t.loadCatalog(), err)
 	}
 	// The transaction may continue from a savepoint, and must not do so at the tentative timestamp.
 	t.dropSnapshot()
-	return false, err
+	return err
+}
+
+func (t *Transaction) undoTentativeWrites(ctx context.Context) error {
+	if !t.statement.hasBegunWrites || t.statement.hasKeptLocks {
+		return nil
+	}
+	t.effects, t.keyChanges = t.statement.effects, nil
+	t.statement.hasBegunWrites = false
+	if t.statement.isFirstWrite {
+		// The transaction must not be identified by the outdated snapshot.
+		t.discardWrites()
+		return nil
+	}
+	return t.writes.RollBackStatement(ctx)
 }

@@ -6,33 +6,43 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
 	"ordex.invalid/ordex.git/internal/gateway/sql/foreignkey"
+	"ordex.invalid/ordex.git/internal/gateway/sql/objectlock"
 )
+
+// A statement may use 1/rowDigestPoolDivisor of the memory pool to avoid writing its rows again after a restart.
+const rowDigestPoolDivisor = 8
+
+// statementEffects is the part of a transaction's state that a restart or ROLLBACK TO undoes together with the writes. A copy
+// is a savepoint, since its slices are only appended to.
+type statementEffects struct {
+	reads       readSet
+	written     writeSet
+	foreignKeys foreignkey.Queue
+}
 
 // statementStart is the state of the transaction before the current statement.
 type statementStart struct {
 	// isFirst reports that no earlier statement has used a snapshot.
-	isFirst                       bool
-	writtenBytes, writtenRowCount int
-	writtenTableIDCount           int
-	copiedTables                  []copiedTable
-	foreignKeys                   foreignkey.Queue
-	// usedTableCount is the length of writtenTables.
-	usedTableCount int
+	isFirst bool
+	effects statementEffects
+	locks   objectlock.Savepoint
+	// isFirstWrite reports that the transaction had no kv.Transaction, and hasBegunWrites that an attempt has called BeginWrites.
+	isFirstWrite, hasBegunWrites bool
+	// hasKeptLocks reports a restart. The later attempts write only at confirmed snapshots.
+	hasKeptLocks bool
 	// expectedEntries and awaitedBuild belong to the current attempt of a statement that writes.
 	expectedEntries expectedEntries
 	awaitedBuild    *indexBuild
-	// These two describe the current attempt of a query. The lock is that of a table or a sequence.
-	queryRead        *ddl.QueryRead
-	hasWaitedForLock bool
-	// The other fields accumulate over the statement's attempts. lockedTableIDs has the tables that it uses with ChangesRows,
-	// and usedTableIDs all that it writes or locks.
-	lockedTableIDs, usedTableIDs []uint32
-	bulkRestartCount             int
+	// queryRead describes the current attempt of a query.
+	queryRead *ddl.QueryRead
+	// The other fields accumulate over the statement's attempts. lockedTableIDs has the tables that it uses with ChangesRows.
+	lockedTableIDs   []uint32
+	bulkRestartCount int
 }
 
 // BeginStatement precedes the first attempt of a statement.
 func (t *Transaction) BeginStatement() {
-	t.statement = statementStart{lockedTableIDs: t.statement.lockedTableIDs[:0], usedTableIDs: t.statement.usedTableIDs[:0]}
+	t.statement = statementStart{lockedTableIDs: t.statement.lockedTableIDs[:0]}
 	t.saveStatementStart()
 	t.keyChanges = nil
 }
@@ -40,19 +50,14 @@ func (t *Transaction) BeginStatement() {
 // saveStatementStart records the state that a restart of the statement returns to.
 func (t *Transaction) saveStatementStart() {
 	s := &t.statement
-	s.isFirst, s.writtenBytes, s.writtenRowCount = !t.isSnapshotUsed, t.writtenBytes, t.writtenRowCount
-	s.copiedTables, s.foreignKeys = t.copiedTables, t.foreignKeys
-	s.usedTableCount, s.writtenTableIDCount = len(t.writtenTables), len(t.writtenTableIDs.list())
+	s.isFirstWrite, s.hasBegunWrites, s.hasKeptLocks = t.writes == nil, false, false
+	s.isFirst, s.effects, s.locks = !t.isSnapshotUsed, t.effects, t.locks.GetSavepoint()
 }
 
 // EndStatement follows a statement, whatever its outcome. Its query is closed, or has detached its reader.
 func (t *Transaction) EndStatement() {
 	t.ResumeUpdates()
 	t.statement.expectedEntries = expectedEntries{}
-	t.settleWrittenTables()
-	if read := t.statement.queryRead; read != nil && t.schemaChanges != nil {
-		t.schemaChanges.RecordFinishedRead(read)
-	}
 	if t.advisoryLocks != nil {
 		t.advisoryLocks.ReleaseUnused()
 	}
@@ -83,7 +88,9 @@ func (t *Transaction) MayChangeSnapshot() bool {
 func (t *Transaction) BeginWrites(options kv.Statement) {
 	options.MayChangeSnapshot, options.IsLastOfSnapshot = t.MayChangeSnapshot(), t.hasSnapshotPerStatement()
 	options.LockTimeout = t.settings.Current.LockTimeout
-	t.statement.expectedEntries = expectedEntries{}
+	options.MaxRowDigestBytes = int(t.services.Pool.GetLimitBytes() / rowDigestPoolDivisor)
+	t.statement.expectedEntries, t.keyChanges = expectedEntries{}, nil
+	t.statement.hasBegunWrites = true
 	t.GetWrites().BeginStatement(options)
 }
 
@@ -92,8 +99,7 @@ func (t *Transaction) RestartStatement(ctx context.Context) error {
 	if err := t.pauseUpdatesIfStarved(ctx); err != nil {
 		return err
 	}
-	t.writtenBytes, t.writtenRowCount = t.statement.writtenBytes, t.statement.writtenRowCount
-	t.copiedTables, t.foreignKeys = t.statement.copiedTables, t.statement.foreignKeys
+	t.effects, t.statement.hasKeptLocks = t.statement.effects, t.statement.hasBegunWrites
 	if t.MayChangeSnapshot() {
 		t.dropSnapshot()
 	}

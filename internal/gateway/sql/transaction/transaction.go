@@ -57,11 +57,8 @@ type Portals interface {
 // Transaction is the state of a session's current transaction, implicit or not. One value serves all
 // transactions of the session in turn.
 type Transaction struct {
-	// ProcessID identifies the session in lists of locks.
-	ProcessID int32
-	// ListSequenceUsers returns the sessions of every gateway whose transaction has taken a value of the sequence.
-	ListSequenceUsers func(ctx context.Context, sequenceID uint32) (users []*metapb.Session, isComplete bool)
-
+	// processID identifies the session in lists of locks.
+	processID  int32
 	services   *Services
 	settings   *settings.State
 	portals    Portals
@@ -73,6 +70,8 @@ type Transaction struct {
 	status atomic.Uint32
 	// id is that of writes, or 0. The activity listing reads it too.
 	id atomic.Uint64
+	// externalID is the value of pg_current_xact_id(), or 0 before its first call.
+	externalID uint64
 	// startTime is the value of now(), or 0 before the first statement.
 	startTime int64
 	// endedCount counts the session's earlier transactions.
@@ -94,37 +93,35 @@ type Transaction struct {
 	confirmationError error
 	// writes and schemaChanges are nil until they are needed.
 	writes        *kv.Transaction
-	writtenTables []*catalog.Table
 	schemaChanges *ddl.Transaction
+	// effects is what the statements have read and written.
+	effects statementEffects
+	// access is nil below SERIALIZABLE. It outlasts ROLLBACK TO, and readConflicts outlasts the transaction.
+	access        *kv.AccessSet
+	readConflicts readConflicts
 	// assignments has the setval calls that a later schema change may have to follow. They outlast ROLLBACK TO.
 	assignments []ddl.SequenceAssignment
 	// writeMemory covers the buffers of writes.
-	writeMemory                   exec.Reservation
-	writtenBytes, writtenRowCount int
+	writeMemory exec.Reservation
 	// keyChanges are those of the running statement, or nil.
-	keyChanges  *foreignkey.Recorder
-	foreignKeys foreignkey.Queue
+	keyChanges *foreignkey.Recorder
+	// viewOwner is the current user while REFRESH runs a query, or nil.
+	viewOwner *catalog.Principal
 	// keyStatement is the running statement that enforces a foreign key, or nil.
 	keyStatement *foreignkey.Statement
-	// copiedTables lists the tables whose rows a write of another table has read. Elements are only appended.
-	copiedTables []copiedTable
 	// A portal up to lastCommittedPortalNumber is a cursor WITH HOLD of an earlier transaction.
 	lastCommittedPortalNumber uint64
-	// awaitedFences has the timestamps of the write fences for whose locks the transaction has waited.
-	awaitedFences []uint64
-	// awaitedSequenceFences has the last such timestamp of each sequence, by ID.
-	awaitedSequenceFences map[uint32]uint64
-	// usedSequenceIDs has the sequences that have given values to the transaction. writtenTableIDs has tables whose change by
-	// another transaction keeps it from committing those values. The activity listing reads both.
-	usedSequenceIDs, writtenTableIDs sharedIDs
-	firstSequenceUse                 sequenceUse
-	// withdrawnTableIDs has the tables that ROLLBACK TO has removed from writtenTableIDs.
-	withdrawnTableIDs []uint32
-	// usedFenceEntries is parallel to usedSequenceIDs, and has the versions at the first values.
-	usedFenceEntries []*metapb.TableVersion
+	locks                     lockState
+	// awaitedPauses has the timestamps of the pauses of updates for which the transaction has waited.
+	awaitedPauses []uint64
+	// usedSequenceLockEntries has the sequences that have given values at cluster version 3.
+	usedSequenceLockEntries []*metapb.TableVersion
 	// lockedTableIDs has the tables that the transaction has used with ChangesRows.
 	lockedTableIDs []uint32
 	updatePauses   []updatePause
+	// importedTimestamp is that of SET TRANSACTION SNAPSHOT, or 0. exportedSnapshots pins those of pg_export_snapshot.
+	importedTimestamp uint64
+	exportedSnapshots []*kv.Reader
 	// savepoints is in the order of creation.
 	savepoints []savepoint
 	// advisoryLocks is nil until the session uses one.
@@ -137,6 +134,11 @@ func New(services *Services, loginRoleID uint32, state *settings.State, portals 
 	t.identity.loginRoleID = loginRoleID
 	t.setStatus(StatusIdle)
 	return t
+}
+
+// Open must precede the first statement, and Close must follow the last.
+func (t *Transaction) Open(processID int32) {
+	t.processID, t.locks.Holder = processID, t.services.Schemas.Locks.NewHolder(processID, t.GetID)
 }
 
 // GetStatus returns the transaction status. Any goroutine may call it.
@@ -173,6 +175,19 @@ func (t *Transaction) Fail() {
 // GetNumber returns the position of the transaction in its session, from 1.
 func (t *Transaction) GetNumber() uint64 { return t.endedCount + 1 }
 
+// GetExternalID returns a number that is unique in the cluster. Transactions get them in the order of their first calls.
+func (t *Transaction) GetExternalID(ctx context.Context) (uint64, error) {
+	const counterName, firstID = "transaction_ids", 3
+	if t.externalID == 0 {
+		offset, err := t.services.Client.ReserveCounter(ctx, counterName, 1)
+		if err != nil {
+			return 0, err
+		}
+		t.externalID = firstID + offset
+	}
+	return t.externalID, nil
+}
+
 // GetStartTime returns the value of now().
 func (t *Transaction) GetStartTime() int64 {
 	if t.startTime == 0 {
@@ -194,11 +209,14 @@ func (t *Transaction) end(isCommitted bool) {
 		t.portals.CloseAfter(t.lastCommittedPortalNumber)
 	}
 	t.lastCommittedPortalNumber = t.portals.GetLastNumber()
+	t.locks = lockState{Holder: t.locks.Holder}
 	t.ReleaseSnapshot()
+	t.endSnapshotSharing()
 	t.rollBackAdvisoryLocks(0)
 	t.settings.EndTransaction(isCommitted)
 	t.startTime, t.savepoints, t.countedSchema = 0, nil, nil
 	t.endedCount++
-	t.foreignKeys, t.awaitedFences, t.awaitedSequenceFences = foreignkey.Queue{}, nil, nil
+	t.externalID = 0
+	t.effects.foreignKeys, t.awaitedPauses = foreignkey.Queue{}, nil
 	t.setStatus(StatusIdle)
 }

@@ -106,6 +106,8 @@ func (c clientPair) waitUntilUpdateTimesOut(lockTimeout string) {
 func testPauseAdmitsNoWait(c clientPair) {
 	var running sync.WaitGroup
 	c.pauseUpdates(func() { running.Go(func() { c.first.Expect(fmt.Sprintf(bulkUpdate, 600), "ERROR 57014") }) })
+	// The pause has changed the catalog, which must not release the locks of the earlier attempts.
+	c.second.Expect("SELECT id FROM items WHERE id = 200 FOR UPDATE NOWAIT", "ERROR 55P03")
 	c.waitUntilPaused()
 	c.second.Expect("SELECT id FROM items WHERE id = -1 FOR UPDATE NOWAIT", "-1")
 	c.second.Expect("UPDATE items SET amount = 1 WHERE id IN (SELECT id FROM items WHERE id < 0 FOR UPDATE SKIP LOCKED)", "UPDATE 1")

@@ -1,58 +1,107 @@
 package transaction
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
-	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
 )
+
+// A transaction is bulk work above bulkWriteBytes, and may then pause after every pacedRowCount rows.
+const bulkWriteBytes, pacedRowCount = 256 << 10, 64
+
+// writeSet describes the rows that a transaction has written or locked. Their keys are in its kv.Transaction.
+type writeSet struct {
+	// tables has each version of a table that a statement has used.
+	tables              []*catalog.Table
+	sizeBytes, rowCount int
+}
+
+func (s *writeSet) hasTable(tableID uint32) bool {
+	return slices.ContainsFunc(s.tables, func(table *catalog.Table) bool { return table.ID == tableID })
+}
+
+// findTable returns the table that has the index of key, or nil.
+func (s *writeSet) findTable(key []byte) *catalog.Table {
+	for _, table := range s.tables {
+		if table.FindIndexByID(encoding.GetIndexID(key)) != nil {
+			return table
+		}
+	}
+	return nil
+}
+
+// HasWritten implements ddl.Host.
+func (t *Transaction) HasWritten(tableID uint32) bool { return t.effects.written.hasTable(tableID) }
 
 // GetWrites returns the write buffer, which it creates on first use.
 func (t *Transaction) GetWrites() *kv.Transaction {
 	if t.writes == nil {
 		t.writes = t.services.Client.BeginTransaction(t.reader)
 		t.writes.UseAdvisoryLocks(t.advisoryLocks)
+		t.writes.TrackAccess(t.access)
 		t.id.Store(t.writes.GetID())
 	}
 	return t.writes
 }
 
+func (t *Transaction) saveWrites(saved kv.Savepoint) restoreFunc {
+	effects := t.effects
+	return func(ctx context.Context) error {
+		t.effects = effects
+		t.access.ReleaseLocks()
+		if t.writes == nil {
+			return nil
+		}
+		return t.writes.RollBackTo(ctx, saved)
+	}
+}
+
 // CheckWritable refuses command in a read-only transaction.
 func (t *Transaction) CheckWritable(command string) error {
-	if t.settings.Current.IsReadOnly {
+	if t.importedTimestamp != 0 {
+		return sqlerror.NewUnsupported(command + " after SET TRANSACTION SNAPSHOT")
+	}
+	if t.isReadingPast() {
+		return sqlerror.Newf(pgerrcode.ReadOnlySQLTransaction, "cannot execute %s while ordex.read_time is set", command)
+	}
+	if t.settings.Current.IsReadOnly || t.services.Client.IsStandby() {
 		return sqlerror.Newf(pgerrcode.ReadOnlySQLTransaction, "cannot execute %s in a read-only transaction", command)
 	}
 	return nil
 }
 
-// UseTable makes the commit depend on the version of a table that the transaction writes. If it has waited for a schema
-// change, it returns kv.ErrRestartStatement where the statement can run again under the new catalog.
-func (t *Transaction) UseTable(ctx context.Context, table *catalog.Table, use TableUse) error {
-	if hasWaited, err := t.waitForFence(ctx, table, use); err != nil {
+// UseTable locks a table whose rows the statement writes or, unless isWritten, locks, and makes the commit depend on its version.
+// If the snapshot may lack a schema change, it returns kv.ErrRestartStatement where the statement can run again under the new catalog.
+func (t *Transaction) UseTable(ctx context.Context, table *catalog.Table, use TableUse, isWritten bool) error {
+	if err := table.CheckVerified(); err != nil {
 		return err
-	} else if hasWaited && t.MayChangeSnapshot() {
-		return kv.ErrRestartStatement
+	}
+	mode := metapb.ModeRowShare
+	if isWritten {
+		mode = metapb.ModeRowExclusive
+	}
+	if needsNewSnapshot, err := t.lockTable(ctx, table.ID, mode); needsNewSnapshot || err != nil {
+		return cmp.Or(err, kv.ErrRestartStatement)
+	}
+	if hasWaited, err := t.waitForUpdatePause(ctx, table, use); hasWaited && t.MayChangeSnapshot() || err != nil {
+		return cmp.Or(err, kv.ErrRestartStatement)
 	}
 	if use != AddsRows {
 		t.statement.lockedTableIDs = appendUnique(t.statement.lockedTableIDs, table.ID)
 		t.lockedTableIDs = appendUnique(t.lockedTableIDs, table.ID)
 	}
-	t.writtenTables = appendUnique(t.writtenTables, table)
+	t.effects.written.tables = appendUnique(t.effects.written.tables, table)
 	if t.schemaChanges == nil || !t.schemaChanges.HasChanged(table) {
 		t.GetWrites().UseTable(table.ID, table.Version)
-		t.statement.usedTableIDs = appendUnique(t.statement.usedTableIDs, table.ID)
-		// A restart of the statement would keep only the values of earlier statements.
-		if len(t.ListUsedSequenceIDs()) == 0 {
-			t.reportWrittenTables()
-		}
 	}
 	return nil
 }
@@ -67,12 +116,15 @@ func appendUnique[T comparable](values []T, added T) []T {
 // AccountWrites follows the writes of a row. It bounds the transaction's size and its buffers, and counts
 // those against the gateway's memory.
 func (t *Transaction) AccountWrites(ctx context.Context, byteCount int) error {
-	t.writtenRowCount++
-	t.writtenBytes += byteCount
-	if t.writtenBytes > t.settings.Current.MaxTransactionBytes {
+	t.effects.written.rowCount++
+	t.effects.written.sizeBytes += byteCount
+	if t.effects.written.sizeBytes > t.settings.Current.MaxTransactionBytes {
 		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded,
 			"the transaction's writes exceed ordex.max_transaction_size (%d bytes)", t.settings.Current.MaxTransactionBytes).
 			WithHint("Use several transactions, or raise the setting.")
+	}
+	if t.effects.written.sizeBytes > bulkWriteBytes && t.effects.written.rowCount%pacedRowCount == 0 {
+		wait.PauseBulkWork(ctx)
 	}
 	if err := t.ReserveWriteMemory(ctx); err != nil {
 		return err
@@ -86,7 +138,7 @@ func (t *Transaction) AccountWrites(ctx context.Context, byteCount int) error {
 // ReserveWriteMemory grows writeMemory to the size of the buffers. Before it fills more than half of the pool, it waits for
 // the running flushes and reuses their memory, which waiting for the pool would never free.
 func (t *Transaction) ReserveWriteMemory(ctx context.Context) error {
-	pool, keyBytes := t.services.Pool, t.keyChanges.GetSizeBytes()+t.foreignKeys.GetSizeBytes()+t.statement.expectedEntries.sizeBytes
+	pool, keyBytes := t.services.Pool, t.keyChanges.GetSizeBytes()+t.effects.foreignKeys.GetSizeBytes()+t.statement.expectedEntries.sizeBytes
 	missingBytes := t.writes.GetSizeBytes() + keyBytes - t.writeMemory.GetReservedBytes()
 	if missingBytes > 0 && pool.GetReservedBytes()+int64(missingBytes) > pool.GetLimitBytes()/2 {
 		if err := t.writes.WaitForFlushes(ctx); err != nil {
@@ -96,70 +148,26 @@ func (t *Transaction) ReserveWriteMemory(ctx context.Context) error {
 	return t.writeMemory.GrowTo(ctx, pool, t.writes.GetSizeBytes()+keyBytes)
 }
 
-// ConvertWriteError turns an error about a key into one about its table or index.
-func (t *Transaction) ConvertWriteError(err error) error {
-	if duplicate, isDuplicate := errors.AsType[*kv.KeyExistsError](err); isDuplicate {
-		if table := t.findWrittenTable(duplicate.Key); table != nil && t.isDuplicateInDoubt(table, encoding.GetIndexID(duplicate.Key)) {
-			return sqlerror.Newf(pgerrcode.SerializationFailure, `table "%s" was changed by a concurrent transaction`, table.Name)
-		} else if table != nil {
-			return mutation.NewUniqueViolation(table, duplicate.Key, duplicate.Value)
+// EndWrites locks the keys of the statement's writes and the parents of its rows, and makes the writes visible to the next statement.
+func (t *Transaction) EndWrites(ctx context.Context) error {
+	if t.HasExpectedEntries() {
+		if err := t.LogWrites(ctx); err != nil {
+			return err
 		}
 	}
-	if locked, isLocked := errors.AsType[*kv.LockUnavailableError](err); isLocked {
-		return sqlerror.Newf(pgerrcode.LockNotAvailable, `could not obtain lock on row in relation "%s"`, t.findWrittenTable(locked.Key).Name)
+	// The rows of an action may change again before they are checked.
+	if t.keyChanges == nil || t.keyStatement != nil {
+		return t.writes.EndStatement(ctx)
 	}
-	if violation, isSQLError := errors.AsType[*sqlerror.Error](err); isSQLError && violation.Code == pgerrcode.CheckViolation && t.isCheckInDoubt(violation) {
-		return sqlerror.Newf(pgerrcode.SerializationFailure, `a row violates constraint "%s", which a concurrent transaction has not finished adding`, violation.ConstraintName)
+	return t.effects.foreignKeys.LockParents(foreignKeyHost{t, ctx}, t.keyChanges)
+}
+
+// LogWrites sends the deferred writes to the stores, where a reader that outlives its statement finds them.
+func (t *Transaction) LogWrites(ctx context.Context) error {
+	if t.writes == nil {
+		return nil
 	}
-	return err
-}
-
-// hasMetLock reports whether the transaction may hold the lock of table, or have waited for it.
-func (t *Transaction) hasMetLock(table *catalog.Table) bool {
-	return len(t.awaitedFences) > 0 || t.schemaChanges != nil && t.schemaChanges.HasChanged(table)
-}
-
-// isDuplicateInDoubt reports whether a retry of the transaction may meet no duplicate in an index of table. The lock of a table
-// defers the removal of an index whose build has failed.
-func (t *Transaction) isDuplicateInDoubt(table *catalog.Table, indexID uint32) bool {
-	return t.isIndexReplaced(table, indexID) || t.hasOutdatedSequenceUse() ||
-		table.FindIndexByID(indexID).State == catalog.IndexBuilding && t.hasMetLock(table)
-}
-
-// isCheckInDoubt reports whether the constraint of violation is pending, and its statement may have failed. The lock of a table defers
-// the removal of such a constraint.
-func (t *Transaction) isCheckInDoubt(violation *sqlerror.Error) bool {
-	return slices.ContainsFunc(t.writtenTables, func(table *catalog.Table) bool {
-		check := table.FindCheck(violation.ConstraintName)
-		if table.Name != violation.TableName || check == nil || !check.IsPending() {
-			return false
-		}
-		if check.Builder.TransactionID == 0 {
-			return t.hasMetLock(table)
-		}
-		ctx, cancel := context.WithTimeout(t.services.Client.Context(), t.services.Client.UnavailableTimeout)
-		defer cancel()
-		isAbandoned, err := t.services.Schemas.IsCheckAbandoned(ctx, t.reader.Snapshot(), *check)
-		return isAbandoned || err != nil
-	})
-}
-
-// isIndexReplaced reports whether another transaction has dropped an index of table, whose entries then prove no duplicate.
-func (t *Transaction) isIndexReplaced(table *catalog.Table, indexID uint32) bool {
-	if t.schemaChanges != nil && t.schemaChanges.HasChanged(table) {
-		return false
-	}
-	latest := t.services.Client.Mirror.GetLatestView().Catalog.GetTable(table.ID)
-	return !slices.ContainsFunc(latest.GetIndexes(), func(index *metapb.Index) bool { return index.Id == indexID })
-}
-
-func (t *Transaction) findWrittenTable(key []byte) *catalog.Table {
-	for _, table := range t.writtenTables {
-		if table.FindIndexByID(encoding.GetIndexID(key)) != nil {
-			return table
-		}
-	}
-	return nil
+	return t.ConvertWriteError(t.writes.LogDeferredWrites(ctx))
 }
 
 // HasChanges reports whether a commit has anything to write.
@@ -167,21 +175,23 @@ func (t *Transaction) HasChanges() bool { return t.writes != nil || t.schemaChan
 
 // CommitChanges makes the writes and schema changes durable, and releases the snapshot. No query is open.
 func (t *Transaction) CommitChanges(ctx context.Context) error {
-	if t.foreignKeys.HasDeferredChecks() {
+	if t.effects.foreignKeys.HasDeferredChecks() {
 		if err := t.checkDeferredConstraints(ctx); err != nil {
 			return err
 		}
 	}
-	if err := t.checkUsedSequences(ctx); err != nil {
-		return err
-	}
 	if t.schemaChanges != nil {
-		if err := t.schemaChanges.PrepareCommit(); err != nil {
+		if err := t.schemaChanges.PrepareCommit(ctx); err != nil {
 			return err
 		}
 	}
 	if t.writes != nil {
+		for _, used := range t.usedSequenceLockEntries {
+			t.writes.Require(metapb.PreconditionKind_PRECONDITION_KIND_SEQUENCE, uint64(used.TableId), used.Version)
+		}
+		t.locks.AddPreconditions(t.writes)
 		err := t.writes.Commit(ctx)
+		t.recordReadConflict(err)
 		if sqlerror.HasCode(err, pgerrcode.SerializationFailure) && t.schemaChanges != nil && t.schemaChanges.RequiresNoWrites() {
 			return sqlerror.Convert(err).WithHint("This schema change needs a table that nobody else writes to until the commit. " +
 				"CREATE INDEX outside a transaction block does not.")
@@ -189,7 +199,7 @@ func (t *Transaction) CommitChanges(ctx context.Context) error {
 		if err != nil {
 			return t.ConvertWriteError(err)
 		}
-		t.services.Estimates.RecordWrites(t.writtenTables, t.writtenRowCount)
+		t.services.Estimates.RecordWrites(t.effects.written.tables, t.effects.written.rowCount)
 	}
 	t.schemaChanges = nil
 	t.ReleaseSnapshot()

@@ -72,7 +72,7 @@ func (d *Driver) RaiseEpoch(groupID uint32) {
 
 // Propose applies a command, and decodes its result into reply unless that is nil.
 func (d *Driver) Propose(_ context.Context, method transport.Method, request, reply proto.Message) error {
-	command, err := state.EncodeCommand(method, request)
+	command, err := proto.MarshalOptions{}.MarshalAppend(state.WrapCommand(method, nil), request)
 	if err != nil {
 		return err
 	}

@@ -124,3 +124,23 @@ SELECT kind, (SELECT sum(n) FROM (SELECT sum(kind + x) OVER (ORDER BY x) AS n FR
 SELECT kind FROM ks_parts GROUP BY ROLLUP (kind) HAVING NOT EXISTS (SELECT FROM generate_series(1, kind)) ORDER BY 1;
 WITH w AS (SELECT random() AS r) SELECT count(DISTINCT r) FROM (SELECT (SELECT r FROM w WHERE kind >= 0) FROM ks_parts GROUP BY ROLLUP (kind) UNION ALL TABLE w) u;
 DROP TABLE ks_parts;
+
+-- The occurrences of a key are the same if their names resolve alike, whatever their qualifiers.
+CREATE TABLE ks_boxes (id int PRIMARY KEY, kind int);
+INSERT INTO ks_boxes VALUES (1, 1), (2, 0), (3, 1);
+SELECT (SELECT max(id) FROM public.ks_boxes other WHERE other.kind = ks_boxes.kind), count(*) FROM ks_boxes GROUP BY (SELECT max(id) FROM ks_boxes other WHERE other.kind = ks_boxes.kind) ORDER BY 1;
+SELECT (SELECT max(other.id) FROM ks_boxes other WHERE kind = public.ks_boxes.kind), count(*) FROM ks_boxes GROUP BY (SELECT max(id) FROM public.ks_boxes other WHERE other.kind = ks_boxes.kind) ORDER BY (SELECT max(id) FROM ks_boxes other WHERE kind = ks_boxes.kind);
+SELECT (SELECT count(*) FROM pg_namespace WHERE oid::int = kind) FROM ks_boxes GROUP BY (SELECT count(*) FROM pg_catalog.pg_namespace WHERE oid::int = kind);
+WITH ks_boxes AS (SELECT 7 AS id) SELECT (SELECT max(id) + p.kind FROM ks_boxes) FROM public.ks_boxes p GROUP BY (SELECT max(id) + p.kind FROM public.ks_boxes);
+SELECT (SELECT a.kind), (SELECT b.kind), count(*) FROM ks_boxes a, ks_boxes b GROUP BY (SELECT b.kind), (SELECT a.kind) ORDER BY 1, 2;
+SELECT (SELECT a.kind) FROM ks_boxes a, ks_boxes b GROUP BY (SELECT b.kind);
+SELECT CASE WHEN a.kind > 0 THEN (SELECT 1 / a.kind) END FROM ks_boxes a, ks_boxes b WHERE b.id = 1 ORDER BY (SELECT 1 / b.kind), a.id;
+SELECT DISTINCT rank() OVER (ORDER BY kind) + sum((SELECT id)) FROM ks_boxes GROUP BY kind ORDER BY rank() OVER (ORDER BY kind) + sum((SELECT ks_boxes.id));
+SELECT array_agg(DISTINCT (SELECT kind) ORDER BY (SELECT ks_boxes.kind) DESC) FROM ks_boxes;
+
+-- A subquery in GROUP BY cannot have an aggregate of its query.
+SELECT (SELECT max(p.id) + p.kind FROM ks_boxes LIMIT 1), count(*) FROM ks_boxes p GROUP BY (SELECT max(p.id) + p.kind FROM ks_boxes LIMIT 1);
+SELECT (SELECT max(p.id)) FROM ks_boxes p GROUP BY 1;
+SELECT EXISTS (SELECT FROM ks_boxes WHERE id = max(p.id)) AS is_found FROM ks_boxes p GROUP BY ROLLUP (is_found);
+SELECT max(id) + 1 IN (SELECT id FROM ks_boxes) FROM ks_boxes GROUP BY 1;
+DROP TABLE ks_boxes;

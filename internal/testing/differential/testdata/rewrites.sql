@@ -56,7 +56,7 @@ SELECT id, name FROM rw_names WHERE lower(name) BETWEEN 'a' AND 'a8' AND (kind B
 SET ordex.query_memory_budget = '4MB';
 -- A sort takes smaller passes if a grouping before it holds most of the budget.
 SELECT i + 0, count(*), sum(i) FROM generate_series(1, 63000) i GROUP BY 1 ORDER BY 3 DESC;
--- A sort whose presorted key has few values is read in passes too.
+-- A sort whose presorted key has few values can exceed the budget too.
 CREATE TABLE rw_codes (id int PRIMARY KEY, status int NOT NULL, code text NOT NULL);
 CREATE INDEX ON rw_codes (status) INCLUDE (code);
 INSERT INTO rw_codes SELECT i, 1, md5(i::text) FROM generate_series(1, 60000) i;

@@ -133,7 +133,6 @@ SELECT id FROM people EXCEPT SELECT id FROM visits;
 SELECT row_number() OVER () FROM people;
 SELECT city FROM people GROUP BY ROLLUP (city);
 WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r;
-WITH gone AS (DELETE FROM people RETURNING id) SELECT * FROM gone; -- unsupported
 SELECT id FROM people ORDER BY city FETCH FIRST 1 ROW WITH TIES; -- unsupported
 SELECT * FROM people FOR UPDATE SKIP LOCKED;
 SELECT * FROM people TABLESAMPLE SYSTEM (1); -- unsupported
@@ -143,7 +142,7 @@ SELECT name SIMILAR TO 'A%' FROM people; -- unsupported
 SELECT name COLLATE "en_US" FROM people; -- unsupported
 SELECT to_char(born, 'YYYY') FROM people;
 SELECT '{}'::xml; -- unsupported
-SELECT time '12:00'; -- unsupported
+SELECT timetz '12:00'; -- unsupported
 SELECT 'a'::char(3);
 SELECT '{{1},{2}}'::int[]; -- unsupported
 SELECT ARRAY[1] || 2;

@@ -6,3 +6,4 @@ SELECT 'a' ~ '[a-\d]';
 SELECT 'a' ~ '[]';
 SELECT 'a' ~ '[a';
 SELECT 'a' ~ '[[:alpha:]';
+SELECT hashtext(t), hashtextextended(t, n * 1234567890123 - 7), hashtextextended(t, 0) FROM generate_series(0, 300) n, left(repeat(md5(n::text) || 'é€', 10), n) t;

@@ -78,9 +78,12 @@ func (s *Shop) GetOrder(id int64) Order {
 	order := Order{OrderTraits: s.GetOrderTraits(id), ID: id}
 	order.TotalCents = 100 + int64(reduce(order.hash, 100_000))
 	if order.Mutability == Checkout {
-		order.CreatedAt = id
-		order.CustomerID = s.DrawCustomer(mix(order.hash-1), id)
-		order.SellerID = s.DrawSeller(mix(order.hash-2), id)
+		order.CreatedAt = getCheckoutTime(id)
+		order.CustomerID = s.DrawCustomer(mix(order.hash-1), order.CreatedAt)
+		order.SellerID = s.DrawSeller(mix(order.hash-2), order.CreatedAt)
+		if s.buysHotProduct(id) {
+			order.SellerID = HotSellerID
+		}
 		return order
 	}
 	position := s.orderIDs.invert(uint64(id - 1))
@@ -97,9 +100,12 @@ func (s *Shop) GetLineItem(orderID int64, lineNumber int32) LineItem {
 	hash := mix(mix(s.key^uint64(orderID)) + uint64(lineNumber))
 	var time int64
 	if orderID >= FirstWriteTime {
-		time = orderID
+		time = getCheckoutTime(orderID)
 	}
 	productID := s.productPopularity.draw(hash, time)
+	if lineNumber == 1 && s.buysHotProduct(orderID) {
+		productID = HotProductID
+	}
 	return LineItem{ProductID: productID, Quantity: int32(hash%4) + 1, PriceCents: s.GetProductPrice(productID)}
 }
 

@@ -8,8 +8,8 @@
 // and from a customer or seller and a rank to an order.
 //
 // Writes stay checkable by drivers that did not make them:
-//   - A checkout's ID is its created_at in Unix microseconds, and all its other values follow from
-//     that ID. Only checkouts are deleted.
+//   - A checkout's ID is its created_at in Unix microseconds, plus SaleIDOffset in a sale, and all its other
+//     values follow from that ID. Only checkouts are deleted.
 //   - One initial order in 16 may change its status, and another one in 16 its created_at, always
 //     to a time after all initial orders. All other initial orders never change.
 package shop

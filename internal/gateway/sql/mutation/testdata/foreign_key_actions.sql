@@ -128,3 +128,31 @@ INSERT INTO drafts VALUES (1, NULL, 4000), (2, 4001, NULL), (3, 4900, NULL); INS
 DELETE FROM writers
 DELETE FROM writers WHERE id <> 4900
 SELECT (SELECT count(*) FROM writers), (SELECT count(*) FROM drafts), count(*) FROM citations
+-- That order has no limit on the number of rows.
+DELETE FROM citations; DELETE FROM writers; INSERT INTO writers SELECT generate_series(1, 3000)
+INSERT INTO drafts SELECT id, nullif(id, 50), CASE id WHEN 50 THEN id END FROM writers; INSERT INTO citations VALUES (51, 50)
+DELETE FROM writers
+
+-- The cascade from a later row does not satisfy the restriction of an earlier one, at any level.
+CREATE TABLE users (id int PRIMARY KEY)
+CREATE TABLE notes (author_id int REFERENCES users ON DELETE CASCADE, reviewer_id int REFERENCES users ON DELETE RESTRICT)
+INSERT INTO users VALUES (1), (2); INSERT INTO notes VALUES (1, 2), (2, 1)
+DELETE FROM users
+DELETE FROM notes WHERE author_id = 2; INSERT INTO notes VALUES (1, 1), (2, 2)
+DELETE FROM users
+CREATE TABLE buyers (id numeric PRIMARY KEY)
+CREATE TABLE purchases (id int PRIMARY KEY, buyer_id int REFERENCES buyers ON DELETE CASCADE)
+CREATE TABLE addresses (id int PRIMARY KEY, buyer_id bigint REFERENCES buyers ON DELETE CASCADE)
+CREATE TABLE shipments (purchase_id int REFERENCES purchases ON DELETE CASCADE, address_id int REFERENCES addresses ON DELETE RESTRICT)
+INSERT INTO buyers SELECT generate_series(1, 1500); INSERT INTO purchases SELECT -id, id FROM buyers; INSERT INTO addresses SELECT id, id FROM buyers
+INSERT INTO shipments SELECT -id, id FROM buyers; INSERT INTO shipments VALUES (-1201, 1200)
+DELETE FROM buyers
+UPDATE shipments SET address_id = 1202 WHERE purchase_id = -1201
+DELETE FROM buyers
+
+-- Where keys share a column, the action of the earlier row decides whether a child is deleted or detached.
+CREATE TABLE depots (region int, id int, PRIMARY KEY (region, id))
+CREATE TABLE trips (region int, origin int, destination int, FOREIGN KEY (region, origin) REFERENCES depots ON DELETE SET NULL, FOREIGN KEY (region, destination) REFERENCES depots ON DELETE CASCADE)
+INSERT INTO depots VALUES (1, 1), (1, 2); INSERT INTO trips VALUES (1, 1, 2), (1, 2, 1)
+DELETE FROM depots
+SELECT * FROM trips ORDER BY destination

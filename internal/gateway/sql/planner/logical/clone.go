@@ -99,7 +99,8 @@ func (r Renaming) ApplyToCalls(calls []plan.AggregateCall) []plan.AggregateCall 
 	return mapSlice(calls, func(call plan.AggregateCall) plan.AggregateCall {
 		function := *call.Function
 		function.Argument = r.Apply(function.Argument)
-		return plan.AggregateCall{Function: &function, Filter: r.Apply(call.Filter), Distinct: call.Distinct, Slot: r.GetSlot(call.Slot)}
+		call.Function, call.Filter, call.Slot = &function, r.Apply(call.Filter), r.GetSlot(call.Slot)
+		return call
 	})
 }
 

@@ -9,7 +9,6 @@ import (
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
-	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
@@ -26,9 +25,8 @@ func TestProverAgreesWithEvaluation(t *testing.T) {
 	table := &catalog.Table{Name: "t", Columns: []catalog.Column{{Name: "a", Type: types.Int4}, {Name: "b", Type: types.Bool}}}
 	conditions := map[string]expr.Expr{}
 	for _, text := range texts {
-		node, err := parser.ParseExpression(text)
-		require.NoError(t, err)
-		conditions[text], err = planner.BindCheck(node, table, false)
+		var err error
+		conditions[text], err = planner.BindCheck(table, catalog.NewPlainDefinition(text))
 		require.NoError(t, err)
 	}
 	isProven := func(known, goal string) bool {

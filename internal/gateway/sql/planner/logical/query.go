@@ -43,6 +43,9 @@ type Query struct {
 	IsMaterialized bool
 	// Ranking is set if the groups are the partitions of a window whose only function is row_number.
 	Ranking *Ranking
+	// LazyWindowOrder, unless nil, marks the groups as the partitions of a window whose input has side effects, such as locks.
+	// It has the order in which the aggregate packs their rows.
+	LazyWindowOrder []plan.SortKey
 	// TermSlots is set in the copy of a page that one term of an OR selects. It has the columns that the term reads.
 	TermSlots SlotSet
 }

@@ -56,6 +56,10 @@ func (g *joinGraph) listAccessChoices(facts *tableFacts) []*joinChoice {
 		if index.State != catalog.IndexPublic {
 			continue
 		}
+		if index.IsInverted {
+			constrained = append(constrained, g.listInvertedChoices(facts, index)...)
+			continue
+		}
 		if index.IsPlain() {
 			skipping = append(skipping, g.listSkipChoices(facts, index)...)
 		}
@@ -145,12 +149,16 @@ func (g *joinGraph) listScanChoices(facts *tableFacts, index *catalog.Index, sca
 	baseEstimate := g.estimateScan(facts, &base, scan)
 
 	var choices []*joinChoice
-	for _, mergeDepth := range append([]int{noMerge}, scan.Builder.ListMergeDepths()...) {
+	mergeDepths := append([]int{noMerge}, scan.Builder.ListMergeDepths()...)
+	if index.IsInverted {
+		mergeDepths = []int{len(index.Layout.KeyColumns)}
+	}
+	for _, mergeDepth := range mergeDepths {
 		for _, isReverse := range []bool{false, true} {
 			path := base
 			path.mergeDepth, path.isReverse = mergeDepth, isReverse
 			choice := &joinChoice{node: facts.node, path: &path, estimate: baseEstimate, ordering: facts.deriveOrdering(&path)}
-			if (isReverse || mergeDepth != noMerge) && !g.mayServeOrder(choice.ordering, isReverse) {
+			if (isReverse || mergeDepth != mergeDepths[0]) && !g.mayServeOrder(choice.ordering, isReverse) {
 				continue
 			}
 			path.readsKeysFirst = index == table.GetPrimaryIndex() && len(scan.Residual) == 0 && g.skipsManyRows(choice.ordering)

@@ -152,7 +152,7 @@ func keepTermDrivers(candidates []*queryPlan, termSlots logical.SlotSet) []*quer
 // chooseAlternatives returns the plans among candidates that compete with best.
 func chooseAlternatives(best *queryPlan, candidates []*queryPlan) (alternatives []*queryPlan) {
 	g := best.graph
-	if !g.isPage() || best.joins.driver == nil || g.usage.isSkipScan || g.avoidsBuffers || g.query.IsVolatile() {
+	if !g.isPage() || best.joins.driver == nil || g.usage.isSkipScan || g.query.IsVolatile() {
 		return nil
 	}
 	// All executions of an uncorrelated query must give the same rows, also if it is nested in this one.
@@ -264,55 +264,4 @@ func (p *pipeline) emitAlternatives(best *queryPlan) {
 	}
 	p.steps = append(p.steps, step)
 	p.setRowCount(p.rowCount * best.rowCount)
-}
-
-// addFallback returns steps with fallback as the plan for when they run out of memory, if it needs fewer buffers.
-func addFallback(steps, fallback []plan.Step) []plan.Step {
-	if countBuffers(fallback) >= countBuffers(steps) {
-		return steps
-	}
-	if only, ok := steps[0].(*plan.Alternatives); ok && len(steps) == 1 {
-		only.Branches, only.FallbackCount = append(only.Branches, fallback), 1
-		return steps
-	}
-	return []plan.Step{&plan.Alternatives{Branches: [][]plan.Step{steps, fallback}, FallbackCount: 1}}
-}
-
-// countBuffers returns the number of steps whose memory grows with the tables.
-func countBuffers(steps []plan.Step) (count int) {
-	for index, step := range steps {
-		isBuffer := false
-		switch step := step.(type) {
-		case *plan.Alternatives:
-			count += countBuffers(slices.MinFunc(step.Branches, func(a, b []plan.Step) int { return countBuffers(a) - countBuffers(b) }))
-		case *plan.Nested:
-			count += countBuffers(step.Steps)
-		case *plan.HashJoin:
-			// A merge join keeps the rows of one key.
-			isBuffer = len(step.BuildKeys) > 0
-			count += countBuffers(step.Build)
-		case *plan.Aggregate:
-			isBuffer = len(step.Keys) > step.PresortedCount
-		case *plan.Distinct:
-			isBuffer = len(step.Keys) > step.PresortedCount
-		case *plan.Sort:
-			isBuffer = step.PresortedCount == 0 && !startsWithSmallLimit(steps[index+1:])
-		}
-		if isBuffer {
-			count++
-		}
-	}
-	return count
-}
-
-func startsWithSmallLimit(steps []plan.Step) bool {
-	if len(steps) == 0 {
-		return false
-	}
-	limit, ok := steps[0].(*plan.Limit)
-	if !ok || limit.Offset != nil {
-		return false
-	}
-	count, isConstant := getConstantCount(limit.Count)
-	return isConstant && count <= maxEarlySortDemand
 }

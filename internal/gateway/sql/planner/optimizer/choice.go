@@ -9,6 +9,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/setfunction"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner/window"
 )
 
 // joinChoice is one way to join a node. Its estimate and ordering are for one input row.
@@ -101,14 +102,23 @@ func (g *joinGraph) listChoices(node *joinNode, joined relationSet, inputCount f
 			// Running it for each input row would give each its own values, or only repeat its work.
 			choices = nil
 		}
+		if node.readsStoredRows() && len(choice.hashKeys) > 0 {
+			// The estimates of both sides can be far too low.
+			choices = nil
+		}
 		if node.Table != nil && hasStatistics(node.Table) && !isKnownLarge(node.Table) {
 			// However few input rows are expected, a scan for each is not worth the risk.
 			choices = slices.DeleteFunc(choices, func(other *joinChoice) bool { return other.isFullScan && len(choice.hashKeys) > 0 })
 		}
 		choices = append(choices, choice)
 	}
+	// The estimate of a semi-join expects an early match, but each row without one takes a pass over the whole list.
+	repeatsLongList := node.Join != plan.Inner && !slices.ContainsFunc(choices, func(choice *joinChoice) bool { return !choice.readsLongList() })
 	for _, isMerged := range []bool{true, false} {
-		if choice := g.chooseSingleRead(node, conditions, isMerged); choice != nil {
+		switch choice := g.chooseSingleRead(node, conditions, isMerged, repeatsLongList && !isMerged); {
+		case choice != nil && repeatsLongList:
+			choices = []*joinChoice{choice}
+		case choice != nil:
 			choices = append(choices, choice)
 		}
 	}
@@ -117,6 +127,23 @@ func (g *joinGraph) listChoices(node *joinNode, joined relationSet, inputCount f
 	}
 	node.choices[key] = choices
 	return choices, nil
+}
+
+func (c *joinChoice) readsLongList() bool {
+	if c.node.Query == nil || c.isHashed {
+		return c.isLongList && c.generator == nil
+	}
+	return c.child != nil && c.child.hasChoice((*joinChoice).readsLongList)
+}
+
+// EstimatedGenerator is a plan.Generator of the stored rows of another plan, whose number is only an estimate.
+type EstimatedGenerator interface{ GetRowEstimate() float64 }
+
+func (n *joinNode) readsStoredRows() (isStored bool) {
+	if n.Generate != nil {
+		_, isStored = n.Generate.Generator.(EstimatedGenerator)
+	}
+	return isStored
 }
 
 func (g *joinGraph) chooseGeneratedRows(node *joinNode, conditions []expr.Expr) *joinChoice {
@@ -130,6 +157,13 @@ func (g *joinGraph) chooseGeneratedRows(node *joinNode, conditions []expr.Expr) 
 		switch generator := node.Generate.Generator.(type) {
 		case *pgcatalog.Scan:
 			choice.rowCount = generator.EstimateRowCount(conditions)
+		case EstimatedGenerator:
+			g.hasSeries, choice.rowCount = true, generator.GetRowEstimate()
+			for _, slot := range node.Generate.Slots {
+				g.storedRowCounts[slot] = choice.rowCount
+			}
+		case *window.Scan:
+			choice.ordering = newSortedOrdering(generator.OutputOrder)
 		case *setfunction.Group:
 			choice.generator = g.restrictSeries(generator, conditions)
 			if length := requireBuilt(generator.NewSeriesLength()); length != nil {
@@ -142,7 +176,7 @@ func (g *joinGraph) chooseGeneratedRows(node *joinNode, conditions []expr.Expr) 
 		choice.rowCount = float64(len(node.Values.Rows))
 		choice.ordering.isUnique = len(node.Values.Rows) == 1
 	}
-	choice.total, choice.isLongList = choice.rowCount*rowCost, node.inputs.IsEmpty() && choice.rowCount > maxSmallRowCount
+	choice.total, choice.isLongList = choice.rowCount*rowCost, node.inputs.IsEmpty() && choice.rowCount > maxSmallRowCount || node.readsStoredRows()
 	choice.rowCount = max(choice.rowCount*g.estimateSelectivity(conditions, node.outputs), 1)
 	return choice
 }
@@ -160,7 +194,7 @@ func (g *joinGraph) restrictSeries(group *setfunction.Group, conditions []expr.E
 		}
 		for _, pair := range [][2]expr.Expr{{comparison.Left, comparison.Right}, {comparison.Right, comparison.Left}} {
 			if column, isColumn := pair[0].(*expr.Column); isColumn && expr.HasColumn(pair[1]) && g.readsOnlyOuterSlots(pair[1]) {
-				if restricted := group.WithSoughtValue(column.Slot, pair[1]); restricted != nil {
+				if restricted := group.WithEqualityFilter(column.Slot, pair[1]); restricted != nil {
 					return restricted
 				}
 			}
@@ -314,13 +348,19 @@ func canFailInside(query *logical.Query, condition expr.Expr) bool {
 	})
 }
 
+// isExport reports whether the query returns all rows of a join in an order.
+func (g *joinGraph) isExport() bool {
+	return len(g.nodes) > 1 && len(g.query.Order) > 0 && !g.query.IsGrouped && !g.isPage()
+}
+
 // canHash reports whether node may be read once into a hash table, as an alternative to choices.
 func (g *joinGraph) canHash(node *joinNode, choices []*joinChoice) bool {
 	if node.Join != plan.Inner || !node.inputs.IsEmpty() || node.IsEndless() {
 		return false
 	}
 	// A page must not read a whole table on the word of statistics that may be out of date.
-	if node.Table == nil || hasStatistics(node.Table) && !g.avoidsBuffers && !g.isInPage() {
+	// An export must not write a whole table to the temporary file before its first row.
+	if node.Table == nil || hasStatistics(node.Table) && !g.isInPage() && (!g.isExport() || estimateRowCount(node.Table) <= maxHashedRowCount) {
 		return true
 	}
 	return !slices.ContainsFunc(choices, func(choice *joinChoice) bool { return len(choice.path.spans.GetInputSlots()) > 0 })
@@ -350,11 +390,9 @@ func (g *joinGraph) chooseHashJoin(node *joinNode, conditions []expr.Expr) (*joi
 	}
 	choice.child = child
 	matchCount := max(child.rowCount*g.estimateSelectivity(keyConditions, node.outputs), g.getMinMatchCount())
-	choice.once = child.once + child.total + child.rowCount*hashInsertCost + getOverflowCost(child.rowCount*child.getGrowthRisk())
-	if len(choice.hashKeys) > 0 && node.Table == nil {
-		choice.once += g.getBufferCost()
-	}
+	choice.once = child.once + child.total
 	choice.total = (1 + matchCount) * rowCost
+	choice.addHashTableCost()
 	choice.rowCount = max(matchCount*g.estimateSelectivity(choice.filters, node.outputs), g.getMinMatchCount())
 	var unknown logical.SlotSet
 	node.CollectSlots(new(logical.SlotSet), &unknown)

@@ -32,26 +32,24 @@ const (
 	hashInsertCost = 0.2
 	comparisonCost = 0.02
 
-	// Nothing spills to disk, so a plan that may buffer more rows than fit the default budget pays
-	// overflowCost for each further row. Any streaming plan that is not quadratic is then cheaper.
-	maxBufferedRowCount = 50_000
-	overflowCost        = 20
-	// maxHashedGroupCount groups fit the default budget. More take several passes over the input.
-	maxHashedGroupCount = 120_000
-	// avoidedBufferCost outweighs all other costs of a plan that must avoid buffers.
-	avoidedBufferCost = 1e13
+	// A hash table has memory for maxHashedRowCount groups or rows at the default budget, and a sort for maxSortedRowCount.
+	maxHashedRowCount, maxSortedRowCount = 100_000, 200_000
+	// spilledRowCost is that of sorting a further row through the temporary file, and spilledProbeCost that of a probe which reads the file.
+	spilledRowCost, spilledProbeCost = 0.2, 1.2
 	// fullScanRiskFactor inflates the cost of reading a whole index, unless it is known to be
 	// large. Its size is the estimate that is most often too low and that does the most harm then.
 	fullScanRiskFactor = 3
 	// minScannedFraction is the share of a table that an index must select before a scan is considered.
 	minScannedFraction = 0.2
-	// guessRiskFactor is how far too low a guessed row count may be without failing a sort.
+	// guessRiskFactor is how far too low a guessed row count may be.
 	guessRiskFactor = 20
 	// limitRiskFactor inflates the share of its input that a LIMIT reads, since the rows that pass
 	// a filter are rarely spread evenly.
 	limitRiskFactor = 2
 	// productRiskFactor inflates the cost of a page with a Cartesian product, in which the errors of two estimates multiply.
 	productRiskFactor = 8
+	// blockingExportFactor inflates the cost of a large export that sorts, and so returns no row until it has read all of them.
+	blockingExportFactor = 2
 )
 
 // cost is the work to produce a stream of rows.
@@ -127,35 +125,20 @@ func (e estimate) addSort(runLength, demand float64) estimate {
 	if runLength >= e.rowCount {
 		bufferedCount = min(bufferedCount*e.getGrowthRisk(), demand)
 	}
-	e.total += getOverflowCost(bufferedCount)
+	e.total += max(e.rowCount, bufferedCount) * getSpilledShare(bufferedCount, maxSortedRowCount) * spilledRowCost
 	return e.block(runLength)
 }
 
-// repeat returns the estimate of running the plan passCount times.
-func (e estimate) repeat(passCount float64) estimate {
-	e.once *= passCount
-	e.total *= passCount
-	return e
+// getSpilledShare returns the share of rowCount rows that goes to the temporary file if memory holds maxRowCount.
+func getSpilledShare(rowCount, maxRowCount float64) float64 {
+	return 1 - maxRowCount/max(rowCount, maxRowCount)
 }
 
-// estimatePassCount returns how often a hashed grouping reads its input, with the passes that it abandons.
-func estimatePassCount(groupCount float64) float64 {
-	if groupCount <= maxHashedGroupCount {
-		return 1
-	}
-	return 2 * groupCount / maxHashedGroupCount
-}
-
-func getOverflowCost(bufferedCount float64) float64 {
-	return max(bufferedCount-maxBufferedRowCount, 0) * overflowCost
-}
-
-// getBufferCost returns the extra cost of a sort, hash table or grouping whose size the query does not bound.
-func (o *optimizer) getBufferCost() float64 {
-	if o.avoidsBuffers {
-		return avoidedBufferCost
-	}
-	return 0
+// addHashTableCost adds the cost of building a hash table from the rows of child, and of the probes that read the temporary file.
+func (c *joinChoice) addHashTableCost() {
+	maxRowCount := c.child.rowCount * c.child.getGrowthRisk()
+	c.once += c.child.rowCount*hashInsertCost + maxRowCount*getSpilledShare(maxRowCount, maxHashedRowCount)*spilledRowCost
+	c.total += getSpilledShare(maxRowCount, maxSortedRowCount) * spilledProbeCost
 }
 
 // getDeviceCost returns the mean cost of the device reads for one page of index.

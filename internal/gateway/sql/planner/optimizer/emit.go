@@ -216,7 +216,8 @@ func (p *pipeline) emitPlan(best *queryPlan) {
 	}
 
 	if query.IsGrouped {
-		p.addGrouping(best.group, query.Aggregates)
+		step := p.addGrouping(best.group, query.Aggregates)
+		step.EmitsPrefixes = step.PresortedCount == len(step.Keys) && g.hasLazyWindowOrder(best.joins.ordering)
 		if query.IsScalarAggregate() {
 			// Slots that were written before are invalid after an empty input.
 			p.initialCount = len(p.steps)
@@ -235,6 +236,17 @@ func (p *pipeline) emitPlan(best *queryPlan) {
 	p.require(volatileSlots...)
 }
 
+// addGrouping appends the Aggregate of group.
+func (p *pipeline) addGrouping(group grouping, calls []plan.AggregateCall) *plan.Aggregate {
+	step := &plan.Aggregate{Keys: group.keys, PresortedCount: group.presortedCount, Calls: calls}
+	if group.isUnordered {
+		// Its presorted keys are constant.
+		step.Keys, step.PresortedCount = group.keys[group.presortedCount:], 0
+	}
+	p.add(step)
+	return step
+}
+
 // isTopN reports whether the plan reads all its input and keeps a few rows.
 func (p *queryPlan) isTopN() bool {
 	return p.graph.query.Limit != nil && p.sort != nil && p.sort.PresortedCount == 0
@@ -242,9 +254,7 @@ func (p *queryPlan) isTopN() bool {
 
 func (p *pipeline) emitSortAndDistinct(best *queryPlan) {
 	var steps []plan.Step
-	if best.distinct.isUnordered {
-		p.addGrouping(best.distinct, nil)
-	} else if len(best.distinct.keys) > 0 {
+	if len(best.distinct.keys) > 0 {
 		steps = append(steps, &plan.Distinct{Keys: best.distinct.keys, PresortedCount: best.distinct.presortedCount})
 	}
 	if best.sort != nil {

@@ -141,6 +141,25 @@ func (p *pipeline) emitHashJoin(choice *joinChoice) {
 	}
 }
 
+// isRepeatable reports whether step gives the same rows each time, if no expression is volatile. Competing plans
+// can break the ties of a LIMIT differently.
+func isRepeatable(step plan.Step) bool {
+	switch step := step.(type) {
+	case *plan.Alternatives:
+		if step.Condition == nil {
+			return false
+		}
+	case *plan.Limit:
+		return step.Locker == nil
+	case *plan.Aggregate:
+		// Distinct floats that exceed the memory are added in another order.
+		return !slices.ContainsFunc(step.Calls, func(call plan.AggregateCall) bool {
+			return call.Distinct && call.Function.Type().IsFloat() && call.Function.DependsOnOrder()
+		})
+	}
+	return !slices.ContainsFunc(slices.Concat(plan.ListPipelines(step)...), func(inner plan.Step) bool { return !isRepeatable(inner) })
+}
+
 func (p *pipeline) addKeyColumn(value expr.Expr) plan.Column {
 	column, ok := value.(*expr.Column)
 	if !ok {
@@ -159,7 +178,9 @@ func (p *pipeline) emitTableRead(path *accessPath) int {
 	if path.spans.CrossesBuckets() {
 		lookup.BucketCount = path.index.BucketCount
 	}
-	if lookup.Merge {
+	if path.index.IsInverted {
+		lookup.Terms = path.spans
+	} else if lookup.Merge {
 		lookup.Spans = path.spans.WithMergeDepth(path.mergeDepth)
 	}
 	var rowSlots logical.SlotSet
@@ -199,6 +220,7 @@ func (p *pipeline) emitTableRead(path *accessPath) int {
 // addLookup appends lookup with the conditions that the store can evaluate, and returns the others.
 func (p *pipeline) addLookup(lookup *plan.Lookup, read *tableRead, conditions []expr.Expr) []expr.Expr {
 	lookup.TableName, lookup.IndexName = read.table.Name, read.index.Name
+	lookup.IndexID, lookup.IsTableScan = read.index.ID, read.index == read.table.GetPrimaryIndex() && !lookup.Spans.IsSinglePoint() && lookup.Spans.String() == ""
 	p.reads[lookup] = read
 	// A key that the index entry supplies does not make this Lookup wait for the fetch of that entry's row.
 	p.indexSlots.Add(lookup.Spans.GetInputSlots()...)

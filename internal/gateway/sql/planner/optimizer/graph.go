@@ -321,10 +321,13 @@ func (g *joinGraph) listConditions(node *joinNode, joined relationSet) []expr.Ex
 	return result
 }
 
+// isKnownBefore reports whether expression can be evaluated before node is read.
+func (g *joinGraph) isKnownBefore(node *joinNode, expression expr.Expr) bool {
+	return g.getExpressionDependencies(expression)&(node.bit|afterJoins) == 0
+}
+
 func (g *joinGraph) analyzeConditions(node *joinNode, conditions []expr.Expr) []span.Predicate {
-	isKnown := func(expression expr.Expr) bool {
-		return g.getExpressionDependencies(expression)&(node.bit|afterJoins) == 0
-	}
+	isKnown := func(expression expr.Expr) bool { return g.isKnownBefore(node, expression) }
 	return span.Analyzer{Table: node.Table, IsKnown: isKnown, MayHavePrefix: g.mayHavePrefix, EstimateLength: g.estimateLength}.Analyze(conditions)
 }
 

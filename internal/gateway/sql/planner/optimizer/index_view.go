@@ -64,6 +64,9 @@ func (g *joinGraph) adaptToIndex(facts *tableFacts, index *catalog.Index) (*tabl
 	if index.IsPlain() {
 		return facts, index
 	}
+	if index.MayUseHostZone() {
+		return nil, nil
+	}
 	view, prover := g.getIndexView(facts.table, index), g.newProver()
 	if view == nil {
 		return nil, nil
@@ -123,8 +126,33 @@ func (v *indexView) replaceExpressions(prover logical.Prover, condition expr.Exp
 		if column := v.findComputedColumn(prover, node); column != nil {
 			return column
 		}
-		return nil
+		return v.replaceLegacyMapping(prover, node)
 	})
+}
+
+// replaceLegacyMapping lets lower(email) = $1 use a legacy index on lower(email), for the values that both variants of the
+// function map alike. It returns nil for any other condition.
+func (v *indexView) replaceLegacyMapping(prover logical.Prover, condition expr.Expr) expr.Expr {
+	comparison, isComparison := condition.(*expr.Comparison)
+	list, isList := condition.(*expr.Quantified)
+	if isEquality := isComparison && comparison.Operator == expr.Equal || isList && list.Operator == expr.Equal; !isEquality {
+		return nil
+	}
+	for side, operand := range condition.Operands() {
+		mapping, values := expr.ConvertToLegacyMapping(operand), condition.Operands()[1-side]
+		if mapping == nil {
+			continue
+		}
+		if !isList {
+			values = expr.NewSingleton(values)
+		}
+		if column := v.findComputedColumn(prover, mapping); column != nil && prover.IsTrue(expr.NewLegacyMappingTest(values)) {
+			operands := slices.Clone(condition.Operands())
+			operands[side] = column
+			return condition.WithOperands(operands)
+		}
+	}
+	return nil
 }
 
 // findOrderSlots maps the slots of the index's expressions to those by which the query sorts or groups.

@@ -31,7 +31,7 @@ type keyRangeScan struct {
 // canScanKeyRange reports whether the plan runs once, fetches all of many rows by an integer key, and gains little from their order.
 func (p *queryPlan) canScanKeyRange() bool {
 	g, driver := p.graph, p.joins.driver
-	if !g.query.IsGrouped || g.needsDistinct || g.usage.isRepeated || g.avoidsBuffers || len(p.alternatives) > 0 || driver == nil || driver.path == nil {
+	if !g.query.IsGrouped || g.needsDistinct || g.usage.isRepeated || len(p.alternatives) > 0 || driver == nil || driver.path == nil {
 		return false
 	}
 	if p.joins.score.isUseful() && (g.isPage() || g.usage.orderedDemand > 0 || len(g.query.Having) > 0 || p.rowCount > maxKeyRangeGroupCount ||
@@ -39,7 +39,7 @@ func (p *queryPlan) canScanKeyRange() bool {
 		return false
 	}
 	key := driver.path.table.ListPrimaryKey()
-	return driver.path.needsFetch && driver.path.entryCount >= minKeyRangeEntryCount && hasStatistics(driver.path.table) &&
+	return driver.path.needsFetch && !driver.path.index.IsInverted && driver.path.entryCount >= minKeyRangeEntryCount && hasStatistics(driver.path.table) &&
 		len(key) == 1 && key[0].Type().IsInteger() &&
 		!p.hasChoice(func(choice *joinChoice) bool { return choice.isMerged }) && !g.query.IsVolatile()
 }

@@ -14,9 +14,9 @@ const maxPageExclusionCount = 10000
 
 // chooseSingleRead returns the choice that reads the large table of node once, or nil. It replaces a lookup per row
 // when a report joins much of that table. With isMerged it is read beside input rows that ascend in the join key.
-// Otherwise node is an outer, semi- or anti-join, and its rows are hashed.
-func (g *joinGraph) chooseSingleRead(node *joinNode, conditions []expr.Expr, isMerged bool) *joinChoice {
-	if !isMerged && (node.Join == plan.Inner || g.avoidsBuffers) {
+// Otherwise node is an outer, semi- or anti-join, and its rows are hashed. With hasLongList, it need have no large table.
+func (g *joinGraph) chooseSingleRead(node *joinNode, conditions []expr.Expr, isMerged, hasLongList bool) *joinChoice {
+	if !isMerged && node.Join == plan.Inner {
 		return nil
 	}
 	build := &logical.Query{Relations: []*logical.Relation{node.Relation}}
@@ -29,8 +29,8 @@ func (g *joinGraph) chooseSingleRead(node *joinNode, conditions []expr.Expr, isM
 		conditions, choice.filters = node.Query.Conditions, conditions
 	}
 	isLarge := func(relation *logical.Relation) bool { return relation.Table != nil && isKnownLarge(relation.Table) }
-	if g.usage.isRepeated || g.isInPage() && (isMerged || node.Join != plan.Anti) ||
-		isMerged && len(build.Relations) != 1 || !slices.ContainsFunc(build.Relations, isLarge) {
+	if !hasLongList && (g.usage.isRepeated || g.isInPage() && (isMerged || node.Join != plan.Anti) ||
+		isMerged && len(build.Relations) != 1 || !slices.ContainsFunc(build.Relations, isLarge)) {
 		return nil
 	}
 	parts := g.splitCorrelation(node, conditions)
@@ -56,17 +56,17 @@ func (g *joinGraph) chooseSingleRead(node *joinNode, conditions []expr.Expr, isM
 	if err != nil || choice.child.sort != nil {
 		return nil
 	}
-	if g.isInPage() && (choice.child.rowCount > maxPageExclusionCount || choice.child.findFullScan() != nil) {
+	if g.isInPage() && !hasLongList && (choice.child.rowCount > maxPageExclusionCount || choice.child.findFullScan() != nil) {
 		return nil
 	}
-	choice.once = choice.child.once + choice.child.total + choice.child.rowCount*rowCost + g.getBufferCost()
+	choice.once = choice.child.once + choice.child.total + choice.child.rowCount*rowCost
+	choice.rowCount = choice.child.rowCount * g.estimateSelectivity(parts.equalities, node.outputs)
+	choice.matchCount, choice.total = choice.rowCount, (1+choice.rowCount)*rowCost
 	if !isMerged {
-		choice.once += choice.child.rowCount*hashInsertCost + getOverflowCost(choice.child.rowCount*choice.child.getGrowthRisk())
+		choice.addHashTableCost()
 		// Lookups stop at the first match, and so are often cheaper than estimated.
 		choice.once *= 2
 	}
-	choice.rowCount = choice.child.rowCount * g.estimateSelectivity(parts.equalities, node.outputs)
-	choice.matchCount, choice.total = choice.rowCount, (1+choice.rowCount)*rowCost
 	choice.ordering.isUnique = hasAtMostOneRow(&logical.Query{Relations: build.Relations, Definitions: build.Definitions, Conditions: conditions})
 	g.applyJoinKind(choice)
 	return choice

@@ -117,7 +117,12 @@ func (o *optimizer) rewriteRelation(query *logical.Query, index int) bool {
 		relation.Join = plan.Inner
 		return true
 	case relation.Join == plan.Single:
-		if inputs, outputs := relation.GetSlots(); !inputs.IsEmpty() && !child.IsGrouped && hasAtMostOneRow(child) && o.dropsNullRow(query, outputs) {
+		inputs, outputs := relation.GetSlots()
+		if inputs.IsEmpty() {
+			return false
+		}
+		hasOneRow := child.IsScalarAggregate() && len(child.Having) == 0 && !child.HasLimit() && !relation.IsVolatile()
+		if hasOneRow && o.needsInputRow(query, child) || !child.IsGrouped && hasAtMostOneRow(child) && o.dropsNullRow(query, outputs) {
 			relation.Join = plan.Inner
 			return true
 		}

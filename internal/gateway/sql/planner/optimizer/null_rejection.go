@@ -70,5 +70,45 @@ func (o *optimizer) rejectsNullRow(condition expr.Expr, slots logical.SlotSet) b
 		}
 		return nil
 	})
-	return padded != condition && slices.Contains([]ValueClass{classNull, classFalse}, o.classify(probeTruth, padded))
+	return padded != condition && o.isNeverTrue(padded)
+}
+
+// needsInputRow reports whether parent, with an inner join or a semi-join, keeps no row of child unless the joins of child have one.
+func (o *optimizer) needsInputRow(parent, child *logical.Query) bool {
+	if !child.IsScalarAggregate() {
+		return true
+	}
+	emptyValues := map[int]expr.Expr{}
+	for _, call := range child.Aggregates {
+		switch call.Function.Name {
+		case "count":
+			emptyValues[call.Slot] = newCount(0)
+		case "sum", "avg", "min", "max":
+			emptyValues[call.Slot] = expr.NewConstant(types.Null, call.Function.Type())
+		}
+	}
+	// substitute returns nil unless the aggregates determine value.
+	substitute := func(value expr.Expr) expr.Expr {
+		result := expr.Rewrite(value, func(node expr.Expr) expr.Expr {
+			if column, isColumn := node.(*expr.Column); isColumn {
+				return emptyValues[column.Slot]
+			}
+			return nil
+		})
+		if result == value || expr.HasColumn(result) || logical.IsVolatile(result) {
+			return nil
+		}
+		return result
+	}
+	for _, definition := range slices.Concat(child.Definitions, parent.Definitions) {
+		emptyValues[definition.Slot] = substitute(definition.Value)
+	}
+	return slices.ContainsFunc(slices.Concat(child.Having, parent.Conditions), func(condition expr.Expr) bool {
+		condition = substitute(condition)
+		return condition != nil && o.isNeverTrue(condition)
+	})
+}
+
+func (o *optimizer) isNeverTrue(condition expr.Expr) bool {
+	return slices.Contains([]ValueClass{classNull, classFalse}, o.classify(probeTruth, condition))
 }

@@ -4,6 +4,7 @@
 // It works in five passes:
 //
 //  1. normalize.go folds conditions on parameters, flattens subqueries and simplifies outer joins.
+//     redundancy.go then removes the left joins that cannot change the result.
 //  2. search.go enumerates the join orders of each query, with the access paths of access.go and
 //     the orderings of ordering.go, and keeps the cheapest. rewrite.go offers equivalent queries.
 //     For a page, alternatives.go keeps the plans that are cheaper if the estimates are wrong.
@@ -52,20 +53,18 @@ type optimizer struct {
 	probes        []Probe
 	// generatedSlots has the columns of set-returning functions, whose values rarely repeat.
 	generatedSlots logical.SlotSet
+	// storedRowCounts has the estimate for each of those that an EstimatedGenerator sets.
+	storedRowCounts map[int]float64
 	// hasSeries reports that the length of a series can decide between lookups and a scan.
 	hasSeries bool
 	// classes has the outcome of each probe.
 	classes []ValueClass
 	// valuesOfArray has the skip scans, by the slots of their arrays.
-	valuesOfArray map[int]*columnValues
-	// unorderedGroupings has the steps that may emit their groups in any order.
-	unorderedGroupings map[*plan.Aggregate]bool
-	indexViews         map[indexViewKey]*indexView
-	indexViewBytes     int
+	valuesOfArray  map[int]*columnValues
+	indexViews     map[indexViewKey]*indexView
+	indexViewBytes int
 	// reservationError is the failure of a step that cannot return it. It ends the search.
 	reservationError error
-	// avoidsBuffers is set while the plan is sought that runs if the cheapest exceeds the memory budget.
-	avoidsBuffers bool
 }
 
 // Options are what the optimizer may know beyond the query and the catalog.
@@ -85,7 +84,8 @@ type Options struct {
 
 // Result is a plan with what its choice rested on.
 type Result struct {
-	Plan *plan.Plan
+	Plan        *plan.Plan
+	RowEstimate float64
 	// DependsOnStatistics reports that the query has a choice of indexes or join orders that can matter.
 	DependsOnStatistics bool
 	Probes              []Probe
@@ -103,11 +103,10 @@ type planKey struct {
 func Optimize(query *logical.Query, slots *logical.Slots, output []int, options Options) (Result, error) {
 	o := &optimizer{
 		options: options, statement: query, slots: slots, plans: map[planKey]*queryPlan{}, valuesOfArray: map[int]*columnValues{},
-		unorderedGroupings: map[*plan.Aggregate]bool{}, indexViews: map[indexViewKey]*indexView{},
+		indexViews: map[indexViewKey]*indexView{}, storedRowCounts: map[int]float64{},
 	}
 	o.changesSetting = query.ContainsExpression(expr.ChangesSetting)
-	o.readSlots.Add(output...)
-	o.adoptQuery(query)
+	o.adoptRootQuery(query, output)
 	hasChoice := len(o.tables) > 1 || len(o.tables) == 1 && (len(o.tables[0].Indexes) > 1 || len(o.tables[0].ListPrimaryKey()) > 1)
 	best, err := o.planQuery(query, usage{executionCount: 1})
 	if err := cmp.Or(o.reservationError, err); err != nil {
@@ -119,21 +118,26 @@ func Optimize(query *logical.Query, slots *logical.Slots, output []int, options 
 		return Result{}, err
 	}
 	hasChoice = hasChoice && emitter.readsManyRows() || o.hasSeries && len(o.tables) > 0
-	if hasChoice && countBuffers(steps) > 0 && len(o.sharedQueries) == 0 && !query.IsVolatile() {
-		steps = addFallback(steps, o.planFallback(query, output, steps))
-	}
-	if !query.IsVolatile() {
-		o.allowPasses(steps, true)
-		stabilizeGroupOrders(steps, false, false)
-	}
 	if !hasChoice {
 		o.probes = slices.DeleteFunc(o.probes, func(probe Probe) bool { return probe.kind != probeTruth })
 	}
-	result := Result{Plan: emitter.newPlan(steps, output), DependsOnStatistics: hasChoice, Probes: o.probes}
+	result := Result{Plan: emitter.newPlan(steps, output), RowEstimate: best.rowCount, DependsOnStatistics: hasChoice, Probes: o.probes}
+	result.Plan.IsParallelSafe = !query.IsVolatile() && !query.ContainsExpression(expr.MayNeedSession) &&
+		!slices.ContainsFunc(o.sharedQueries, func(shared *logical.SharedQuery) bool { return shared.Query.ContainsExpression(expr.MayNeedSession) })
 	if options.ListsCandidates {
 		result.Candidates, err = o.listCandidatePlans(query, output)
 	}
 	return result, err
+}
+
+// adoptRootQuery prepares a statement or a shared query, of which only the slots of output are read, for the search.
+func (o *optimizer) adoptRootQuery(query *logical.Query, output []int) {
+	o.normalize(query)
+	var needed logical.SlotSet
+	needed.Add(output...)
+	o.removeRedundancy(query, needed, false)
+	o.readSlots.AddAll(needed)
+	query.CollectSlots(&o.readSlots, new(logical.SlotSet))
 }
 
 // reserveMemory pays for the search so far. It also fails once the statement is canceled.
@@ -150,22 +154,6 @@ func (o *optimizer) isStopped() bool {
 		o.reservationError = o.options.CheckCancellation()
 	}
 	return o.reservationError != nil
-}
-
-// planFallback returns the steps of the plan with the fewest buffers, or steps if the query is too complex to plan again.
-func (o *optimizer) planFallback(query *logical.Query, output []int, steps []plan.Step) []plan.Step {
-	clear(o.plans)
-	o.avoidsBuffers = true
-	defer func() { o.avoidsBuffers = false }()
-	best, err := o.planQuery(query, usage{executionCount: 1})
-	if err != nil || best.hasRepeatedScan {
-		return steps
-	}
-	fallback, err := o.newEmitter().emitStatement(best, output)
-	if err != nil {
-		return steps
-	}
-	return fallback
 }
 
 func (o *optimizer) listCandidatePlans(query *logical.Query, output []int) (plans []*plan.Plan, err error) {

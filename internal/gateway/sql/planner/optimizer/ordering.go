@@ -139,12 +139,31 @@ func (g *joinGraph) matchOrder(provided ordering, required []plan.SortKey) (keys
 	return keys, presortedCount
 }
 
+// hasLazyWindowOrder reports whether provided, which keeps each partition together, has the query's LazyWindowOrder within it.
+func (g *joinGraph) hasLazyWindowOrder(provided ordering) bool {
+	if g.query.LazyWindowOrder == nil {
+		return false
+	}
+	var required []plan.SortKey
+	for cursor := g.newOrderCursor(provided); len(cursor.remaining) > 0; cursor.consumeKey() {
+		next := cursor.remaining[0]
+		if !slices.ContainsFunc(g.query.GroupKeys, func(key plan.Column) bool { return g.areEquivalent(key.Slot, next.slot) }) {
+			break
+		}
+		required = append(required, plan.SortKey{Column: plan.Column{Slot: next.slot}, Descending: next.descending, NullsFirst: next.nullsFirst})
+	}
+	keys, presortedCount := g.matchOrder(provided, append(required, g.query.LazyWindowOrder...))
+	return presortedCount == len(keys)
+}
+
 // grouping is a list of keys whose first presortedCount have adjacent equal values in the input.
 type grouping struct {
 	keys           []plan.Column
 	presortedCount int
 	// hasRuns reports that the presorted keys are not all constant, so they split the input.
 	hasRuns bool
+	// runKeyCount is the number of keys of the input's ordering in which the rows of a run are equal.
+	runKeyCount int
 	// isUnordered reports that the groups are hashed in one run, and that nothing relies on their order.
 	isUnordered bool
 }
@@ -186,7 +205,7 @@ func (g *joinGraph) matchGrouping(provided ordering, keys []plan.Column) groupin
 		}
 	}
 	hasRuns := len(confirmed.remaining) < len(g.newOrderCursor(provided).remaining)
-	return grouping{keys: append(presorted, others...), presortedCount: len(presorted), hasRuns: hasRuns}
+	return grouping{keys: append(presorted, others...), presortedCount: len(presorted), hasRuns: hasRuns, runKeyCount: len(provided.keys) - len(confirmed.remaining)}
 }
 
 // listSlots returns the slots of the keys of a sort.

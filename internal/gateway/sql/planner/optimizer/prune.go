@@ -204,10 +204,6 @@ func (e *emitter) readsManyRows() bool {
 func (e *emitter) compilePrograms() (err error) {
 	for lookup, read := range e.reads {
 		lookup.Pushdown, err = read.compileProgram(read.aggregation)
-		lookup.DropsDuplicates = read.aggregation != nil && len(read.aggregation.Calls)+len(read.aggregation.Order) == 0
-		if err == nil && lookup.DropsDuplicates {
-			lookup.PlainPushdown, err = read.compileProgram(nil)
-		}
 		if err != nil {
 			return err
 		}

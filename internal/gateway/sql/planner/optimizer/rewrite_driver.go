@@ -41,28 +41,42 @@ func (g *joinGraph) splitCorrelation(node *joinNode, conditions []expr.Expr) (re
 	return result
 }
 
+// readsOnlyClaimedRows reports whether all that is volatile in query is one subquery that locks a limited number of rows. That runs
+// once wherever it is in the join order.
+func readsOnlyClaimedRows(query *logical.Query) bool {
+	if len(query.Relations) != 1 {
+		return false
+	}
+	claim, rest := query.Relations[0].Query, *query
+	rest.Relations = nil
+	return claim != nil && !rest.IsVolatile() && (claim.Locker != nil && claim.Limit != nil || readsOnlyClaimedRows(claim))
+}
+
 // rewriteCorrelatedSubquery joins the query with the distinct keys for which the subquery of node can
 // have a row. They can come first, and drive the lookups of the other relations. A semi-join on equalities
 // needs nothing else. Any other subquery still runs for each row, so the keys come from a copy.
 func (g *joinGraph) rewriteCorrelatedSubquery(node *joinNode) *logical.Query {
 	child := node.Query
-	if child == nil || node.Join != plan.Semi && node.Join != plan.Inner || child.IsGrouped || node.required == 0 ||
-		node.readsVolatileSlot || node.IsVolatile() {
+	if child == nil || node.Join != plan.Semi && node.Join != plan.Inner || node.required == 0 ||
+		node.readsVolatileSlot {
 		return nil
 	}
 	parts := g.splitCorrelation(node, child.Conditions)
-	if len(parts.keys) == 0 {
+	isReplaced := node.Join == plan.Semi && !child.IsGrouped && !child.HasLimit() && !parts.hasOthers
+	if len(parts.keys) == 0 || !g.needsInputRow(g.query, child) || node.IsVolatile() && (!isReplaced || !readsOnlyClaimedRows(child)) {
 		return nil
 	}
 	driver := &logical.Relation{Query: &logical.Query{Relations: child.Relations, Conditions: parts.own, Definitions: child.Definitions}, IsDriver: true}
 	result := g.withRelations(node, driver)
 	var renaming logical.Renaming
-	if node.Join == plan.Semi && !child.HasLimit() && !parts.hasOthers {
+	if isReplaced {
 		result.Conditions = append(result.Conditions, parts.outer...)
 	} else {
 		var needed logical.SlotSet
 		needed.AddColumns(parts.keys)
-		driver.Query.Conditions = slices.Concat(parts.own, g.listConditions(node, 0))
+		if !child.IsGrouped {
+			driver.Query.Conditions = slices.Concat(parts.own, g.listConditions(node, 0))
+		}
 		if len(driver.Query.Conditions) == 0 && node.Join == plan.Inner {
 			return nil
 		}

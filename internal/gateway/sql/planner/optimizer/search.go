@@ -87,6 +87,9 @@ type queryPlan struct {
 func (p *queryPlan) getRank() float64 {
 	usage := p.graph.usage
 	rank := p.once + usage.executionCount*p.limit(cmp.Or(usage.orderedDemand, math.Inf(1))).total
+	if sort := p.findSort(); sort != nil && sort.PresortedCount == 0 && p.rowCount > maxSortedRowCount && p.graph.isExport() {
+		rank *= blockingExportFactor
+	}
 	if p.joins.hasProduct {
 		return rank * productRiskFactor
 	}
@@ -346,7 +349,7 @@ func (g *joinGraph) finishPlan(state *joinState) *queryPlan {
 }
 
 // addGrouping accounts for an Aggregate, which emits a group at the end of its run, or a Distinct.
-// Unless the grouping isUnordered, both keep the order of the first row of each group.
+// Unless the grouping isUnordered, both keep the order of the first row of each group. The partitions of a window keep only that of the runs.
 func (p *queryPlan) addGrouping(keys []plan.Column, isBlocking bool) grouping {
 	g := p.graph
 	result := g.matchGrouping(p.ordering, keys)
@@ -364,21 +367,16 @@ func (p *queryPlan) addGrouping(keys []plan.Column, isBlocking bool) grouping {
 	p.total += p.rowCount * rowCost
 	if !result.isStreaming() {
 		p.total += p.rowCount*rowCost + groupCount*hashInsertCost
-		if !result.hasRuns {
-			p.once += g.getBufferCost()
-			// A Distinct that may not fit becomes an Aggregate, unless a LIMIT can stop it.
-			result.isUnordered = isBlocking || groupCount > maxBufferedRowCount && !g.query.IsDistinctOn && !g.isPage() && g.usage.orderedDemand == 0
-		}
-		if result.isUnordered && !g.usage.isRepeated {
-			p.estimate = p.repeat(estimatePassCount(groupCount))
-		} else {
-			p.total += getOverflowCost(groupCount / runCount)
-		}
+		p.total += p.rowCount * getSpilledShare(groupCount/runCount, maxHashedRowCount) * spilledRowCost
+		result.isUnordered = isBlocking && !result.hasRuns
 	}
-	if result.isUnordered {
+	switch {
+	case result.isUnordered:
 		p.ordering = ordering{constant: p.ordering.constant}
+	case isBlocking && !result.isStreaming() && plan.ArePartitions(g.query.Aggregates):
+		p.ordering = ordering{keys: p.ordering.keys[:result.runKeyCount], constant: p.ordering.constant}
 	}
-	if isBlocking || result.isUnordered {
+	if isBlocking {
 		p.estimate = p.block(p.rowCount / runCount)
 	}
 	p.rowCount = groupCount

@@ -96,6 +96,9 @@ func (o *optimizer) estimateCondition(condition expr.Expr, own logical.SlotSet) 
 		if column, ok := node.Operand.(*expr.Column); ok {
 			return o.estimateBoolean(column, false, own)
 		}
+		if operands := expr.GetDistinctOperands(node.Operand); operands != nil {
+			return o.estimateComparison(expr.Equal, operands[0], operands[1], own)
+		}
 		return max(1-o.estimateCondition(node.Operand, own), defaultSelectivity)
 	case *expr.Comparison:
 		return o.estimateComparison(node.Operator, node.Left, node.Right, own)
@@ -119,6 +122,9 @@ func (o *optimizer) estimateCondition(condition expr.Expr, own logical.SlotSet) 
 			return prefixSelectivity
 		}
 		return substringSelectivity
+	}
+	if slices.Contains(termOperators, expr.GetBinaryOperator(condition)) {
+		return termSelectivity
 	}
 	return defaultSelectivity
 }
@@ -178,6 +184,8 @@ func (o *optimizer) estimateEquality(slot int, operands ...expr.Expr) float64 {
 		}
 		if column, ok := operand.(*expr.Column); ok && !o.generatedSlots.Has(column.Slot) {
 			count = max(count, o.estimateDistinctCount(column.Slot))
+		} else if ok && o.generatedSlots.Has(slot) {
+			count = max(count, o.storedRowCounts[column.Slot])
 		}
 	}
 	if table, _ := o.findColumn(slot); table != nil && (!hasStatistics(table) || ownCount <= estimateRowCount(table)/minFanOut) {

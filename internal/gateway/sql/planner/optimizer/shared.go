@@ -15,9 +15,7 @@ func (o *optimizer) normalizeShared(scan *logical.SharedScan) {
 		return
 	}
 	o.sharedQueries = append(o.sharedQueries, source)
-	o.normalize(source.Query)
-	o.readSlots.Add(source.ListResultSlots()...)
-	source.Query.CollectSlots(&o.readSlots, new(logical.SlotSet))
+	o.adoptRootQuery(source.Query, source.ListResultSlots())
 }
 
 // chooseSharedScan leaves out the cost of the source, which every plan pays.

@@ -9,9 +9,6 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
 
-// maxMergedRunCount runs that each fit the budget can be sorted together within the limit on passes.
-const maxMergedRunCount = 8
-
 // planSort returns the step that gives input the required order, or nil if it has that order, and
 // the stream after it. At most demand rows of that stream are read.
 func (g *joinGraph) planSort(input estimate, provided ordering, required []plan.SortKey, demand float64) (*plan.Sort, estimate, ordering) {
@@ -20,17 +17,9 @@ func (g *joinGraph) planSort(input estimate, provided ordering, required []plan.
 		return nil, input, provided
 	}
 	runLength := input.rowCount / g.estimateGroupCount(listSlots(keys[:presortedCount]), input.rowCount)
-	if runLength > maxBufferedRowCount && input.rowCount <= maxMergedRunCount*runLength && math.IsInf(demand, 1) && g.query == g.statement && g.query.IsDeterministic() {
-		// A run may exceed the budget, and only a sort of the whole input can take several passes.
-		presortedCount, runLength = 0, input.rowCount
-	}
-	if presortedCount == 0 && demand > maxEarlySortDemand {
-		input.once += g.getBufferCost()
-	}
 	sorted := newSortedOrdering(keys)
 	sorted.constant = provided.constant
-	mayTruncate := g.query.Locker != nil && g.query.Limit != nil
-	return &plan.Sort{Keys: keys, PresortedCount: presortedCount, MayTruncate: mayTruncate}, input.addSort(runLength, demand), sorted
+	return &plan.Sort{Keys: keys, PresortedCount: presortedCount}, input.addSort(runLength, demand), sorted
 }
 
 // ordersJoinedRows reports whether ORDER BY and LIMIT apply directly to the rows of the joins.
@@ -52,19 +41,15 @@ func (g *joinGraph) sortEarly(state *joinState) *joinState {
 	if mayDropRows && g.readsFailingSlot(listSlots(order)) {
 		return nil
 	}
-	// The sort does not know how many rows the joins will need, but it can drop the last ones when it is full.
-	demand := math.Inf(1)
-	if g.demand <= maxEarlySortDemand {
-		demand = maxBufferedRowCount
-	} else if g.query.Limit != nil {
+	if g.demand > maxEarlySortDemand && g.query.Limit != nil {
 		return nil
 	}
 	sorted := *state
-	sorted.sort, sorted.estimate, sorted.ordering = g.planSort(state.estimate, state.ordering, order, demand)
+	// The sort does not know how many rows the joins will need.
+	sorted.sort, sorted.estimate, sorted.ordering = g.planSort(state.estimate, state.ordering, order, math.Inf(1))
 	if sorted.sort == nil {
 		return nil
 	}
-	sorted.sort.MayTruncate = g.query.Limit != nil
 	g.rankState(&sorted, true)
 	return &sorted
 }
@@ -82,7 +67,7 @@ func (g *joinGraph) substituteJoinedKeys(joined relationSet) []plan.SortKey {
 	return order
 }
 
-// maxEarlySortDemand is the largest LIMIT for which a truncated sort is sure to keep far more rows.
+// maxEarlySortDemand is the largest LIMIT for which a sort of all rows before the joins is considered.
 const maxEarlySortDemand = 1000
 
 // keepsMostRows reports whether the choice is an outer join, or looks like that along a foreign key.

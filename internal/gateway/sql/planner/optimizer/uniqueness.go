@@ -18,9 +18,14 @@ func hasAtMostOneRow(query *logical.Query) bool {
 
 // hasDistinctRows reports whether the rows of query differ in its DistinctKeys anyway.
 func hasDistinctRows(query *logical.Query) bool {
+	return !query.IsGrouped && areJoinedRowsUnique(query, query.DistinctKeys)
+}
+
+// areJoinedRowsUnique reports whether any two rows of the joins of query differ in columns.
+func areJoinedRowsUnique(query *logical.Query, columns []plan.Column) bool {
 	var keys logical.SlotSet
-	keys.AddColumns(query.DistinctKeys)
-	return !query.IsGrouped && slices.ContainsFunc(query.Relations, func(relation *logical.Relation) bool {
+	keys.AddColumns(columns)
+	return slices.ContainsFunc(query.Relations, func(relation *logical.Relation) bool {
 		table := relation.Table
 		return table != nil && table.HasUniqueKey(func(position int) bool { return keys.Has(table.FirstSlot + position) }, true) &&
 			areJoinsDetermined(query, relation)

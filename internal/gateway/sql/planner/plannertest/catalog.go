@@ -69,8 +69,7 @@ func newTable(t testing.TB, node *pg.CreateStmt) *catalog.Table {
 			case pg.ConstrType_CONSTR_IDENTITY:
 				column.Identity = catalog.IdentityAlways
 			case pg.ConstrType_CONSTR_DEFAULT:
-				column.Default, err = parser.FormatExpression(constraint.RawExpr)
-				require.NoError(t, err)
+				require.NoError(t, planner.Definer{}.DefineDefault(nil, constraint.RawExpr, column))
 			default:
 				t.Fatalf("constraint %s of column %s is not supported", constraint.Contype, column.Name)
 			}

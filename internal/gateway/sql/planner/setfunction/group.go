@@ -47,6 +47,11 @@ func (g *Group) AddOrdinality(slots *logical.Slots) *expr.Column {
 // NewRelation returns the relation of the functions, after the last has been added.
 func (g *Group) NewRelation() *logical.Relation {
 	step := &plan.Generate{Generator: g, Slots: slices.Clone(g.slots)}
+	for _, function := range g.functions {
+		if record, isRecord := function.(*recordFunction); isRecord {
+			step.Slots = append(step.Slots, record.fieldSlots...)
+		}
+	}
 	if g.ordinality != nil {
 		step.Slots = append(step.Slots, g.ordinality.Slot)
 	}
@@ -61,9 +66,9 @@ func (g *Group) NewSeriesLength() (expr.Expr, error) {
 	return nil, nil
 }
 
-// WithSoughtValue returns a copy of g that may leave out the rows in which slot does not equal value. It returns
+// WithEqualityFilter returns a copy of g that may leave out the rows in which slot does not equal value. It returns
 // nil unless g is a series of integers, which can find that value without a search.
-func (g *Group) WithSoughtValue(slot int, value expr.Expr) *Group {
+func (g *Group) WithEqualityFilter(slot int, value expr.Expr) *Group {
 	series, isSeries := g.functions[0].(*seriesFunction)
 	if !isSeries || !slices.Equal(g.slots, []int{slot}) || g.ordinality != nil || !series.advance.Type().IsInteger() || !value.Type().IsInteger() {
 		return nil
@@ -90,6 +95,9 @@ func (g *Group) Start(ctx *expr.Context, row []types.Datum) (func(row []types.Da
 				return false, err
 			}
 			row[g.slots[i]], hasRow = value, hasRow || ok
+			if record, isRecord := g.functions[i].(*recordFunction); isRecord {
+				record.setFields(row, value)
+			}
 		}
 		rowNumber++
 		if g.ordinality != nil {
@@ -176,10 +184,7 @@ func (f unnestFunction) start(ctx *expr.Context, row []types.Datum) (valueIterat
 	}
 	packed, offset := array.Clone().Bytes(), 0
 	return func() (element types.Datum, hasElement bool, err error) {
-		hasElement = offset < len(packed)
-		if hasElement {
-			element, offset = types.ReadPacked(packed, offset)
-		}
-		return element, hasElement, nil
+		element, offset = types.ReadPacked(packed, offset)
+		return element, offset >= 0, nil
 	}, nil
 }

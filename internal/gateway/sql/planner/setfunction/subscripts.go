@@ -12,16 +12,18 @@ func NewSubscripts(arguments []expr.Expr) (Function, error) {
 	if len(arguments) != 2 || !arguments[0].Type().IsArray {
 		return nil, NewCallError(pgerrcode.UndefinedFunction, "generate_subscripts", arguments, "does not exist")
 	}
-	arrayType := arguments[0].Type()
-	first := arrayType.GetFirstSubscript()
-	last, err := expr.NewStableCall("array_upper", types.Int4, []types.Type{arrayType.Base(), types.Int4}, arguments, func(values []types.Datum) (types.Datum, error) {
-		if values[1].IsNull() || values[1].Int() != 1 {
-			return types.Null, nil
-		}
-		return types.NewInt(first + expr.CountElements(values[0]) - 1), nil
-	})
+	first, err := expr.NewFunction("array_lower", arguments)
 	if err != nil {
 		return nil, err
 	}
-	return NewSeries([]expr.Expr{expr.NewConstant(types.NewInt(first), types.Int4), last})
+	last, err := expr.NewFunction("array_upper", arguments)
+	if err != nil {
+		return nil, err
+	}
+	if expr.IsVolatile(first) {
+		// The arguments must be evaluated once.
+		first = expr.NewConstant(types.NewInt(1), types.Int4)
+		last = last.WithOperands([]expr.Expr{expr.RefuseZeroLowerBound(last.Operands()[0]), last.Operands()[1]})
+	}
+	return NewSeries([]expr.Expr{first, last})
 }

@@ -27,6 +27,8 @@ type Builder struct {
 	isSingleSpan bool
 	// mergeDepth is the number of key columns in the PrefixLength of each span.
 	mergeDepth int
+	// search is set for an inverted index. The spans then have no term, and their keys are primary keys.
+	search *termSearch
 }
 
 // term gives one span for each combination of the values of levels.
@@ -137,6 +139,9 @@ func (b *Builder) GetInputSlots() []int {
 			}
 		}
 	}
+	if b.search != nil {
+		slots.AddExpression(b.search.operands...)
+	}
 	for _, term := range b.terms {
 		slots.AddExpression(term.guards...)
 		addLevels(term.levels...)
@@ -233,6 +238,10 @@ func (b *Builder) appendSingleSpan(ctx *expr.Context, row []types.Datum, spans *
 	spans.Keys = keys
 	if b.bucketCount > 0 && b.hasFixedBucket() {
 		spans.Keys = encoding.InsertBucket(keys, start, b.bucketCount)
+	}
+	if end := int32(len(spans.Keys)); term.isPoint {
+		spans.List = append(spans.List, plan.Span{Start: int32(start), Middle: end, End: end})
+		return nil
 	}
 	return term.finishSpan(ctx, row, spans, start, 0)
 }

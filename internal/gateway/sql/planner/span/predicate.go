@@ -95,6 +95,9 @@ func (a Analyzer) analyzeCondition(condition expr.Expr) Predicate {
 	case *expr.Column:
 		return a.analyzeComparison(expr.Equal, []expr.Expr{node}, []expr.Expr{expr.NewBoolean(true)})
 	case *expr.Not:
+		if operands := expr.GetDistinctOperands(node.Operand); operands != nil {
+			return a.analyzeNotDistinct(operands)
+		}
 		return a.analyzeComparison(expr.Equal, []expr.Expr{node.Operand}, []expr.Expr{expr.NewBoolean(false)})
 	case *expr.Comparison:
 		return a.analyzeComparison(node.Operator, []expr.Expr{node.Left}, []expr.Expr{node.Right})
@@ -160,6 +163,16 @@ func (a Analyzer) analyzeComparison(operator expr.CompareOperator, left, right [
 	if result.kind == equality {
 		result.operands = addSkippedKeys(result.operands, left[0].Type().Kind)
 	}
+	return result
+}
+
+// analyzeNotDistinct returns an equality whose operand also matches NULL.
+func (a Analyzer) analyzeNotDistinct(operands []expr.Expr) Predicate {
+	result := a.analyzeComparison(expr.Equal, operands[:1], operands[1:])
+	if len(result.operands) != 1 {
+		return Predicate{}
+	}
+	result.operands[0].matchesNull = true
 	return result
 }
 

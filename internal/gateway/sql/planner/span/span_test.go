@@ -14,7 +14,6 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
-	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/plannertest"
@@ -34,9 +33,7 @@ const schema = `
 	CREATE UNIQUE INDEX bucketed_id ON t (id) WITH (hash_buckets = 16)`
 
 func analyzeCondition(t testing.TB, descriptor *catalog.Table, text string) (expr.Expr, *logical.Table, []span.Predicate) {
-	node, err := parser.ParseExpression(text)
-	require.NoError(t, err, text)
-	condition, err := planner.BindCheck(node, descriptor, false)
+	condition, err := planner.BindCheck(descriptor, catalog.NewPlainDefinition(text))
 	require.NoError(t, err, text)
 	table := &logical.Table{Table: descriptor}
 	analyzer := span.Analyzer{

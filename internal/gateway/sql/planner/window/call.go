@@ -88,6 +88,7 @@ func (c *Call) resolveValueFunction(given []expr.Expr) error {
 		return err
 	}
 	c.Type, c.Arguments = values[0].Type().Base(), []expr.Expr{values[0], offset, values[1]}
+	c.Type.IsVector = values[0].Type().IsVector
 	return nil
 }
 
@@ -97,20 +98,6 @@ func (c *Call) ListDeferrableArguments() []int {
 		return nil
 	}
 	return []int{valueArgument, defaultArgument}
-}
-
-// IgnoresLaterRows reports whether the result for a row of a window without ORDER BY depends on no row after it.
-func (c *Call) IgnoresLaterRows() bool {
-	switch c.Name {
-	case "row_number", "rank", "dense_rank":
-		return true
-	case "percent_rank", "cume_dist", "ntile", "lead":
-		return false
-	case "lag":
-		offset, isConstant := c.Arguments[1].(*expr.Constant)
-		return isConstant && !offset.Value.IsNull() && offset.Value.Int() >= 0
-	}
-	return !c.Frame.HasPeers && (c.Frame.End == Preceding || c.Frame.End == CurrentRow) || c.Name == "first_value" && c.Frame.Start == Unbounded
 }
 
 // AppendFields appends the call's fields to those of a row. All are evaluated when the row is packed, so the error of an
@@ -224,38 +211,4 @@ func (c *Call) getShiftedValue(p *partition, direction int) (types.Datum, error)
 		return c.getArgument(p, index, valueArgument)
 	}
 	return c.getArgument(p, p.index, defaultArgument)
-}
-
-// frameState is the aggregate of the rows from start up to end. A frame whose start has not moved extends it.
-type frameState struct {
-	accumulator           expr.Accumulator
-	start, end, sizeBytes int
-}
-
-func (c *Call) aggregateFrame(ctx *expr.Context, p *partition, state *frameState, start, end int) (types.Datum, error) {
-	if state.accumulator == nil {
-		state.accumulator = c.aggregate.NewAccumulator()
-	}
-	if start != state.start {
-		state.accumulator.Reset()
-		state.start, state.end = start, start
-	}
-	for valueType := c.Arguments[0].Type(); state.end < end; state.end++ {
-		arguments := p.getRow(state.end)[c.FirstField:]
-		if err := ctx.CountAggregateWork(valueType, arguments[0]); err != nil {
-			return types.Null, err
-		}
-		if isIncluded := arguments[1]; isIncluded.IsNull() || !isIncluded.Bool() {
-			continue
-		}
-		if err := state.accumulator.Add(arguments[0]); err != nil {
-			return types.Null, err
-		}
-	}
-	p.sizeBytes += state.accumulator.GetSize() - state.sizeBytes
-	state.sizeBytes = state.accumulator.GetSize()
-	if err := ctx.Reserve(p.sizeBytes); err != nil {
-		return types.Null, err
-	}
-	return state.accumulator.GetResult()
 }

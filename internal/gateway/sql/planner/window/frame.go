@@ -3,7 +3,6 @@ package window
 import (
 	"math"
 	"slices"
-	"sort"
 
 	"github.com/jackc/pgerrcode"
 
@@ -89,7 +88,18 @@ func (f Frame) findRangeBound(p *partition, side, keyField int, bound types.Datu
 	case compare(bound, key)*int([2]Bound{f.Start, f.End}[side]) < 0:
 		return 0, errNegativeOffset
 	}
-	return sort.Search(p.rowCount, func(index int) bool { return compare(p.getRow(index)[keyField], bound) >= minOrder }), nil
+	if p.rangeBounds == nil {
+		p.rangeBounds = make([]int, p.FieldCount)
+	}
+	// A binary search would read many blocks for each row. The bound can also fall, since months differ in length.
+	index := &p.rangeBounds[keyField]
+	for *index > 0 && p.err == nil && compare(p.getRow(*index - 1)[keyField], bound) >= minOrder {
+		*index--
+	}
+	for *index < p.rowCount && p.err == nil && compare(p.getRow(*index)[keyField], bound) < minOrder {
+		*index++
+	}
+	return *index, nil
 }
 
 // addOffset returns the sum of an integer key, which may be NULL, and offset. It saturates at the limits of bigint.

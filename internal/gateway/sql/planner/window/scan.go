@@ -1,11 +1,12 @@
 // Package window evaluates window functions.
 //
-// A window needs no step of its own. The planner groups the rows by the partition keys, and an aggregate packs each
-// group, in the window's order, into one value (PackRows). A Scan turns that back into rows, with the results of the
-// calls. So an aggregation's memory budget applies, and it holds one partition at a time if an index gives their order.
+// The planner groups the rows by the partition keys, and each group becomes one value, a plan.Partition. A Scan turns that
+// back into rows, with the results of the calls. It decodes a few blocks of a large partition at a time.
+// If the input has side effects and already has the window's order, the Scan also gets prefixes of a partition (plan.Prefix).
 package window
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -15,24 +16,19 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
 
-// PackRows returns the aggregate that collects fields from the rows of a group, in the order of keys.
-func PackRows(fields []expr.Expr, keys []expr.OrderKey) (*expr.Aggregate, error) {
-	aggregate, err := expr.NewAggregate("array_agg", []expr.Expr{&expr.ArrayConstructor{Elements: fields, DataType: types.Bytea}})
-	if err != nil || len(keys) == 0 {
-		return aggregate, err
-	}
-	return aggregate.WithOrder(keys, false)
-}
-
-// Scan produces the rows in a result of PackRows. It implements plan.Generator.
+// Scan produces the rows of a partition, or of an iteration of a recursive query. It implements plan.PartitionScanner.
 type Scan struct {
-	Rows expr.Expr
+	// Rows is a plan.Partition if ReadsPartition is set, and otherwise an array like its Rows.
+	Rows           expr.Expr
+	ReadsPartition bool
 	// Slots receive the first fields. The others are only inputs of Calls.
 	Slots      []int
 	FieldCount int
 	// OrderKeys has the fields in which peers are equal. Their Slot is a field index.
-	OrderKeys []plan.Column
-	Calls     []*Call
+	OrderKeys []plan.SortKey
+	// OutputOrder has what is known about the order of a partition's rows, in terms of Slots.
+	OutputOrder []plan.SortKey
+	Calls       []*Call
 }
 
 // NewRelation returns the relation of the complete scan.
@@ -52,67 +48,38 @@ func (s *Scan) NewRelation() *logical.Relation {
 	return relation
 }
 
-// partition is the rows of one partition, and a position in them.
-type partition struct {
-	*Scan
-	context         *expr.Context
-	fields          []types.Datum
-	rowCount, index int
-	// The rows from peerStart up to peerEnd are the peers of the current row, and peer group number peerGroup.
-	peerStart, peerEnd, peerGroup int
-	sizeBytes                     int
-}
-
-func (p *partition) getRow(index int) []types.Datum {
-	return p.fields[index*p.FieldCount:][:p.FieldCount]
-}
-
-func (p *partition) isPeer(index int) bool {
-	return !slices.ContainsFunc(p.OrderKeys, func(key plan.Column) bool {
-		return types.CompareInOrder(types.GetComparator(key.Type), p.getRow(p.index)[key.Slot], p.getRow(index)[key.Slot], false, false) != 0
-	})
-}
-
-// advanceRow reports whether there is another row.
-func (p *partition) advanceRow() bool {
-	p.index++
-	if p.index == p.peerEnd {
-		p.peerStart = p.index
-		p.peerGroup++
-		for p.peerEnd < p.rowCount && p.isPeer(p.peerEnd) {
-			p.peerEnd++
-		}
-	}
-	return p.index < p.rowCount
-}
-
-// Start implements plan.Generator.
+// Start implements plan.Generator, for rows that are not stored.
 func (s *Scan) Start(ctx *expr.Context, input []types.Datum) (func([]types.Datum) (bool, error), error) {
-	packed, err := s.Rows.Eval(ctx, input)
+	return s.StartWithReader(ctx, input, nil)
+}
+
+// StartWithReader implements plan.PartitionScanner.
+func (s *Scan) StartWithReader(ctx *expr.Context, input []types.Datum, reader plan.PartitionReader) (func([]types.Datum) (bool, error), error) {
+	p, err := s.openPartition(ctx, input, reader)
 	if err != nil {
 		return nil, err
 	}
-	p := &partition{Scan: s, context: ctx, rowCount: int(expr.CountElements(packed)), index: -1}
-	p.sizeBytes = len(packed.Bytes()) + p.rowCount*s.FieldCount*types.DatumSize
-	if err := ctx.Reserve(p.sizeBytes); err != nil {
-		return nil, err
+	prefix := p.source.Prefix
+	startIndex, endIndex := p.countFinalRows(prefix.PreviousRowCount), p.rowCount
+	if prefix.HasLaterRows {
+		endIndex = p.countFinalRows(p.rowCount)
 	}
-	p.fields = make([]types.Datum, 0, p.rowCount*s.FieldCount)
-	// The input row may be reused while the iterator is alive.
-	for row := range packed.Clone().Elements() {
-		p.fields = types.AppendElements(p.fields, row)
+	for range startIndex {
+		p.advanceRow()
 	}
 	states := make([]frameState, len(s.Calls))
 	return func(output []types.Datum) (hasRow bool, err error) {
-		if !p.advanceRow() {
-			return false, nil
+		if !p.advanceRow() || p.index >= endIndex {
+			return false, p.err
 		}
+		row := p.getRow(p.index)
 		for i, slot := range s.Slots {
-			output[slot] = p.getRow(p.index)[i]
+			output[slot] = row[i]
 		}
 		for i := 0; i < len(s.Calls) && err == nil; i++ {
 			output[s.Calls[i].Slot], err = s.Calls[i].evaluate(ctx, p, &states[i])
 		}
+		err = cmp.Or(p.err, err)
 		return err == nil, err
 	}, nil
 }

@@ -1,0 +1,81 @@
+package continuous
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/api/commitclock"
+	"ordex.invalid/ordex.git/internal/api/feed"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+)
+
+// A plan of PlanNextFiles ends with the file that reaches one of these limits.
+const (
+	maxFollowedFileCount  = 64
+	maxFollowedBlockCount = 6
+)
+
+// FindNewestBase returns the base backup from which a standby starts.
+func (a *Archive) FindNewestBase(ctx context.Context) (*Base, error) {
+	bases, err := a.listRequiredBases(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return bases[len(bases)-1], nil
+}
+
+// PlanBase returns the plan of a base backup alone.
+func (a *Archive) PlanBase(ctx context.Context, number uint64) (*Plan, error) {
+	base := &Base{}
+	if err := a.readFile(ctx, getBaseName(number), base); err != nil {
+		return nil, err
+	}
+	return a.newPlan(base), nil
+}
+
+// PlanNextFiles returns the plan of some log files after logNumber, for a standby whose catalog they change.
+// It returns nil if the next one does not exist yet, or is the one that EndChain has created.
+func (a *Archive) PlanNextFiles(ctx context.Context, standby *Standby, logNumber uint64, catalog *feed.Catalog) (*Plan, error) {
+	plan := a.newEmptyPlan(standby.BaseTimestamp, catalog)
+	for plan.LogNumber = logNumber; plan.LogNumber < logNumber+maxFollowedFileCount && len(plan.blocks) < maxFollowedBlockCount; {
+		file, err := a.ReadLog(ctx, plan.LogNumber+1)
+		switch progress := file.GetProgress(); {
+		case progress.GetChainStart() == standby.BaseProgress.ChainStart && progress.GetStreamId() == standby.BaseProgress.StreamId:
+			plan.addLog(file, commitclock.Sample{Time: file.Interval.EndTime, Timestamp: file.Interval.Through})
+		case plan.LogNumber > logNumber:
+			return plan, nil
+		case isMissing(err) || progress.GetStreamId() == standby.StreamId:
+			return nil, nil
+		default:
+			return nil, cmp.Or[error](err, sqlerror.Newf(pgerrcode.ObjectNotInPrerequisiteState,
+				"log file %d of %s follows a gap or a promotion, so only a new standby can continue", logNumber+1, a.address))
+		}
+	}
+	return plan, nil
+}
+
+// CheckEnd fails if the log file after logNumber was written, and is missing.
+func (a *Archive) CheckEnd(ctx context.Context, logNumber uint64) error {
+	if lastNumber, err := a.FindLastLogNumber(ctx); err != nil || lastNumber == logNumber {
+		return err
+	}
+	return a.CheckLogExists(ctx, logNumber+1)
+}
+
+// EndChain takes the log file after logNumber, so that the primary can never write again. It reports false if the primary came first.
+func (a *Archive) EndChain(ctx context.Context, standby *Standby, logNumber uint64) (isEnded bool, err error) {
+	last, err := a.ReadLog(ctx, logNumber)
+	if err != nil {
+		return false, err
+	}
+	progress := last.Progress
+	progress.LogNumber, progress.ChainStart, progress.StreamId = logNumber+1, logNumber+1, standby.StreamId
+	if _, err := a.NewLogWriter(ctx, &LogFile{Progress: progress, Interval: &metapb.ChangeInterval{}}).Commit(ctx); err != nil {
+		return false, err
+	}
+	next, err := a.ReadLog(ctx, logNumber+1)
+	return next.GetProgress().GetStreamId() == standby.StreamId, err
+}

@@ -1,0 +1,71 @@
+package continuous
+
+import (
+	"context"
+	"slices"
+	"sort"
+)
+
+// TimeRange is a period in which every time is restorable.
+type TimeRange struct{ Start, End int64 }
+
+// ListRanges returns the restorable periods, oldest first. It notices a missing log file, but verifies only a few.
+func (a *Archive) ListRanges(ctx context.Context) ([]TimeRange, error) {
+	bases, _, err := a.ListBases(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return a.listRanges(ctx, bases)
+}
+
+func (a *Archive) listRanges(ctx context.Context, bases []*Base) (ranges []TimeRange, err error) {
+	numbers, err := a.listLogNumbers(ctx)
+	var previous *Progress
+	for _, base := range bases {
+		first, _ := slices.BinarySearch(numbers, base.Progress.LogNumber+1)
+		last, endTime, isReached := base.Progress, base.Time, false
+		sort.Search(len(numbers)-first, func(offset int) bool {
+			if err != nil || numbers[first+offset] != base.Progress.LogNumber+1+uint64(offset) {
+				return true
+			}
+			file, readError := a.ReadLog(ctx, numbers[first+offset])
+			if !IsDamage(readError) {
+				err = readError
+			}
+			if file.GetProgress().GetChainStart() != base.Progress.ChainStart {
+				return true
+			}
+			if last = file.Progress; file.Interval.Through >= base.Export.Manifest.Timestamp {
+				endTime, isReached = base.getEndTime(file), true
+			}
+			return false
+		})
+		if previous.GetChainStart() != base.Progress.ChainStart || previous.LogNumber <= base.Progress.LogNumber || !isReached {
+			ranges = append(ranges, TimeRange{Start: base.Time})
+		}
+		ranges[len(ranges)-1].End, previous = endTime, last
+	}
+	return ranges, err
+}
+
+// getEndTime returns the time up to which a file continues b. The first may have been read while b took its snapshot.
+func (b *Base) getEndTime(file *LogFile) int64 {
+	if file.Progress.LogNumber == b.Progress.LogNumber+1 {
+		return max(file.Interval.EndTime, b.Time)
+	}
+	return file.Interval.EndTime
+}
+
+func (a *Archive) listLogNumbers(ctx context.Context) (numbers []uint64, err error) {
+	shards, err := a.listEntries(ctx, logDirectory)
+	for _, shard := range shards {
+		files, err := a.listEntries(ctx, shard.name)
+		if err != nil {
+			return nil, err
+		}
+		for _, file := range files {
+			numbers = append(numbers, file.number)
+		}
+	}
+	return numbers, err
+}

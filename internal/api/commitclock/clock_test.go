@@ -1,0 +1,63 @@
+package commitclock
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const second, year = 1_000_000, 365 * 86400 * second
+
+func findTimestamp(clock *Clock, targetTime int64) uint64 {
+	search := NewSearch(targetTime)
+	search.AddChunks(clock.ListChunks(), 0)
+	return search.GetTimestamp()
+}
+
+func TestJumpAffectsOnlyItsOwnSamples(t *testing.T) {
+	for _, jump := range []int64{0, year, -year, 3600 * second, -3600 * second} {
+		var clock Clock
+		for timestamp := int64(1); timestamp <= 30; timestamp++ {
+			sample := Sample{2*year + timestamp*second/2, uint64(timestamp)}
+			if timestamp > 10 && timestamp < 20 {
+				sample.Time += jump
+			}
+			clock.Add(sample)
+		}
+		for _, timestamp := range []int64{2, 10, 21, 30} {
+			assert.EqualValues(t, timestamp, findTimestamp(&clock, 2*year+timestamp*second/2-1), "jump %d", jump)
+		}
+	}
+}
+
+func TestNoCommitAppearsEarlyAndMemoryIsBounded(t *testing.T) {
+	const step, count = 100, 4 * maxSampleCount
+	var clock Clock
+	for timestamp := int64(1); timestamp <= count; timestamp++ {
+		clock.Add(Sample{timestamp * step, uint64(timestamp)})
+	}
+	assert.Less(t, clock.GetSizeBytes(), 9<<20)
+	for timestamp, maxDelay := range map[int64]int64{54_321: second, count - 123: resolutionMicroseconds} {
+		delay := (timestamp - int64(findTimestamp(&clock, timestamp*step))) * step
+		assert.True(t, delay >= 0 && delay <= maxDelay, "timestamp %d has the delay %d", timestamp, delay)
+	}
+}
+
+func TestCutsCoverEachSampleOnce(t *testing.T) {
+	var clock Clock
+	for timestamp := int64(1); timestamp <= 100; timestamp++ {
+		clock.Add(Sample{timestamp * second / 7, uint64(timestamp)})
+	}
+	for after := uint64(1); after <= 100; {
+		clock.DropBelow(after)
+		chunks, end := clock.Cut(after, after+1+after%20, 2)
+		for _, chunk := range chunks {
+			for index := range chunk.TimeOffsets {
+				require.Equal(t, after, GetSample(chunk, index).Timestamp)
+				after++
+			}
+		}
+		require.Equal(t, after%101, end.Timestamp)
+	}
+}

@@ -1,0 +1,342 @@
+package transaction_test
+
+import (
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/testing/kvtest"
+	"ordex.invalid/ordex.git/internal/tools/admin"
+)
+
+// readCommitted is a statement at READ COMMITTED, and singleRowUpdate one that locks its row before it reads it.
+var (
+	readCommitted   = kv.Statement{IsRestartable: true, MayChangeSnapshot: true, IsLastOfSnapshot: true}
+	singleRowUpdate = kv.Statement{IsRestartable: true, MayChangeSnapshot: true, IsLastOfSnapshot: true, SingleRowKind: storepb.Put}
+)
+
+func TestDeferredWrites(t *testing.T) {
+	t.Parallel()
+	f := writeFixture{cluster: kvtest.StartCluster(t, 3)}
+	f.client = kvtest.OpenClient(t, f.cluster, nil, kv.Config{})
+	t.Run("AgreeWithAMap", f.testAgreementWithMap)
+	t.Run("OnePreparePerGroup", f.testOnePreparePerGroup)
+	t.Run("WaiterGetsTheNewRow", f.testWaiterGetsNewRow)
+	t.Run("RowOfUndecidedWriterIsNotStale", f.testRowOfUndecidedWriter)
+	t.Run("RowOfDeposedLeaderIsIgnored", f.testDeposedLeader)
+	t.Run("LostLocksFailTheCommit", f.testLostLocks)
+	t.Run("LostLockOfMovedKeyFailsTheCommit", f.testLostLockOfMovedKey)
+	t.Run("MoveWaitsForLocks", f.testMoveWaitsForLocks)
+	t.Run("LocksOutlastPlannedRestarts", f.testPlannedRestarts)
+}
+
+// createRows returns two keys in different groups, with the value "old".
+func (f writeFixture) createRows(t *testing.T) (first, second []byte) {
+	index := kvtest.CreateIndex(t, f.client, 2)
+	first, second = index.MakeKey(1), index.MakeKey(2)
+	require.NoError(t, kvtest.CommitWrites(t.Context(), f.client, func(w *kv.Transaction) {
+		w.Insert(first, []byte("old"))
+		w.Insert(second, []byte("old"))
+	}))
+	if f.findRange(first).GroupID == f.findRange(second).GroupID {
+		f.moveRange(t, first)
+	}
+	return first, second
+}
+
+func (f writeFixture) findRange(key []byte) rangemap.Range {
+	found, _ := f.client.Mirror.GetLatestView().Ranges.Find(key)
+	return found
+}
+
+// moveRange moves the range of key between the first two groups.
+func (f writeFixture) moveRange(t *testing.T, key []byte) {
+	operator, err := admin.Open(f.cluster.ClientConfig)
+	require.NoError(t, err)
+	defer operator.Close()
+	moved := f.findRange(key)
+	moved.GroupID = moved.GroupID%2 + 1
+	assert.NoError(t, operator.MoveRanges(t.Context(), []rangemap.Range{moved}, nil))
+	_, err = f.client.RefreshView(t.Context())
+	assert.NoError(t, err)
+}
+
+func (f writeFixture) testAgreementWithMap(test *testing.T) {
+	const keyCount = 6
+	index, ctx := kvtest.CreateIndex(test, f.client, 2, 4), test.Context()
+	var committed [keyCount]string
+	valueCount := 0
+	rapid.Check(test, func(t *rapid.T) {
+		type savepoint struct {
+			kv.Savepoint
+			values [keyCount]string
+		}
+		reader := kvtest.BeginReader(test, f.client)
+		defer reader.End()
+		writes, values := f.client.BeginTransaction(reader), committed
+		savepoints := []savepoint{{values: values}}
+		drawID := func(t *rapid.T) int { return rapid.IntRange(0, keyCount-1).Draw(t, "id") }
+		t.Repeat(map[string]func(*rapid.T){
+			"write": func(t *rapid.T) {
+				id, action := drawID(t), rapid.IntRange(0, 2).Draw(t, "action")
+				valueCount++
+				key, value := index.MakeKey(id), strconv.Itoa(valueCount)
+				writes.BeginStatement(kv.Statement{})
+				switch {
+				case values[id] == "":
+					writes.Insert(key, []byte(value))
+				case action == 0:
+					writes.Put(key, []byte(value))
+				case action == 1:
+					writes.Delete(key)
+					value = ""
+				default:
+					writes.Lock(key, storepb.LockMode_LOCK_MODE_UPDATE)
+					value = values[id]
+				}
+				require.NoError(t, writes.EndStatement(ctx))
+				values[id] = value
+			},
+			"insert a duplicate": func(t *rapid.T) {
+				if id := drawID(t); values[id] != "" {
+					writes.BeginStatement(kv.Statement{})
+					writes.Insert(index.MakeKey(id), []byte("duplicate"))
+					require.ErrorAs(t, writes.EndStatement(ctx), new(*kv.KeyExistsError))
+					require.NoError(t, writes.RollBackStatement(ctx))
+				}
+			},
+			"read a point": func(t *rapid.T) {
+				id := drawID(t)
+				actual, err := kvtest.ReadValues(ctx, reader, index.MakeKey(id))
+				require.NoError(t, err)
+				require.Equal(t, values[id], actual[0])
+			},
+			"scan": func(t *rapid.T) {
+				id := drawID(t)
+				actual, err := kvtest.ScanValues(ctx, reader, index.MakeKey(id), index.MakeKey(keyCount), 0, kv.ReadOptions{MaxBytes: 4096})
+				require.NoError(t, err)
+				require.Equal(t, strings.Join(strings.Fields(strings.Join(values[id:], " ")), " "), strings.Join(actual, " "))
+			},
+			"add a savepoint": func(*rapid.T) { savepoints = append(savepoints, savepoint{writes.GetSavepoint(), values}) },
+			"roll back": func(t *rapid.T) {
+				savepoints = savepoints[:rapid.IntRange(1, len(savepoints)).Draw(t, "count")]
+				target := savepoints[len(savepoints)-1]
+				require.NoError(t, writes.RollBackTo(ctx, target.Savepoint))
+				values = target.values
+			},
+		})
+		require.NoError(t, writes.Commit(ctx))
+		committed = values
+	})
+}
+
+func (f writeFixture) testOnePreparePerGroup(t *testing.T) {
+	row, parent := f.createRows(t)
+	proxy := kvtest.StartFaultProxy(t)
+	client := kvtest.OpenClient(t, f.cluster, proxy, kv.Config{})
+	reader := kvtest.BeginReader(t, client)
+	writes := client.BeginTransaction(reader)
+	var prepareCount atomic.Int32
+	proxy.Inject(func(_ string, method transport.Method) kvtest.Fault {
+		if method == storepb.MethodPrepare {
+			prepareCount.Add(1)
+		}
+		return kvtest.Fault{}
+	})
+	for _, values := range [][]string{{"old", "first"}, {"first", "second"}} {
+		writes.BeginStatement(singleRowUpdate)
+		kvtest.RequireValues(t, reader, values[:1], row)
+		writes.Put(row, []byte(values[1]))
+		require.NoError(t, writes.EndStatement(t.Context()))
+	}
+	writes.BeginStatement(readCommitted)
+	writes.Lock(parent, storepb.LockMode_LOCK_MODE_KEY_SHARE)
+	require.NoError(t, writes.EndStatement(t.Context()))
+	require.Zero(t, prepareCount.Load())
+	require.NoError(t, writes.Commit(t.Context()))
+	require.EqualValues(t, 2, prepareCount.Load())
+}
+
+// The row's version must not become the snapshot, which lacks the other writes of its commit.
+func (f writeFixture) testWaiterGetsNewRow(t *testing.T) {
+	first, second := f.createRows(t)
+	holder := f.client.BeginTransaction(kvtest.BeginReader(t, f.client))
+	holder.Put(first, []byte("new"))
+	holder.Put(second, []byte("new"))
+	require.NoError(t, holder.EndStatement(t.Context()))
+	reader := kvtest.BeginReader(t, f.client)
+	waiter, timestamp := f.client.BeginTransaction(reader), reader.Snapshot().Timestamp
+	fixedReader := kvtest.BeginReader(t, f.client)
+	var committing sync.WaitGroup
+	committing.Go(func() {
+		assert.Eventually(t, func() bool {
+			waits, _ := f.client.ListLocks(t.Context(), &metapb.LockListRequest{})
+			return len(waits) == 1
+		}, kvtest.WaitTimeout, time.Millisecond)
+		assert.NoError(t, holder.Commit(t.Context()))
+	})
+	waiter.BeginStatement(singleRowUpdate)
+	kvtest.RequireValues(t, reader, []string{"new"}, first)
+	committing.Wait()
+	require.Equal(t, timestamp, reader.Snapshot().Timestamp)
+	waiter.Put(first, []byte("newer"))
+	require.NoError(t, waiter.Commit(t.Context()))
+
+	firstOfRepeatableRead := singleRowUpdate
+	firstOfRepeatableRead.IsLastOfSnapshot = false
+	f.client.BeginTransaction(fixedReader).BeginStatement(firstOfRepeatableRead)
+	kvtest.RequireValues(t, fixedReader, []string{"old"}, first)
+	kvtest.RequireValues(t, fixedReader, []string{"old"}, second)
+}
+
+func (f writeFixture) testRowOfUndecidedWriter(t *testing.T) {
+	updated, deleted := f.createRows(t)
+	proxy := kvtest.StartFaultProxy(t)
+	proxy.Inject(func(_ string, method transport.Method) kvtest.Fault {
+		return kvtest.Fault{IsDropped: method == storepb.MethodDecisions}
+	})
+	require.NoError(t, kvtest.CommitWrites(t.Context(), kvtest.OpenClient(t, f.cluster, proxy, kv.Config{}), func(w *kv.Transaction) {
+		w.Put(updated, []byte("new"))
+		w.Delete(deleted)
+	}))
+	reader := kvtest.BeginReader(t, f.client)
+	writes := f.client.BeginTransaction(reader)
+	writes.BeginStatement(singleRowUpdate)
+	kvtest.RequireValues(t, reader, []string{"new"}, updated)
+	areLocked, err := writes.EndStatementWithReferences(t.Context(), [][]byte{deleted})
+	require.NoError(t, err)
+	require.False(t, areLocked)
+}
+
+func (f writeFixture) testDeposedLeader(t *testing.T) {
+	key, _ := f.createRows(t)
+	getRequiredTerm := func() uint64 {
+		require.NoError(t, kvtest.CommitWrites(t.Context(), f.client, func(w *kv.Transaction) { w.Put(key, []byte("current")) }))
+		view, err := f.client.RefreshView(t.Context())
+		require.NoError(t, err)
+		term, _ := view.Topology.GetGroup(f.findRange(key).GroupID).GetRequired()
+		return term
+	}
+	oldTerm := getRequiredTerm()
+	for index := 0; getRequiredTerm() == oldTerm; index++ {
+		f.restartStore(t, index)
+	}
+	stale, err := proto.Marshal(&storepb.Outcome{
+		Term: oldTerm, Grant: &storepb.Grant{Term: oldTerm, Number: 1}, Row: &storepb.LockedRow{Exists: true, Value: []byte("stale")},
+	})
+	require.NoError(t, err)
+	proxy := kvtest.StartFaultProxy(t)
+	var hasAnswered atomic.Bool
+	proxy.Inject(func(_ string, method transport.Method) kvtest.Fault {
+		if method == storepb.MethodAcquire && !hasAnswered.Swap(true) {
+			return kvtest.Fault{Reply: stale}
+		}
+		return kvtest.Fault{}
+	})
+	client := kvtest.OpenClient(t, f.cluster, proxy, kv.Config{})
+	reader := kvtest.BeginReader(t, client)
+	writes := client.BeginTransaction(reader)
+	writes.BeginStatement(singleRowUpdate)
+	kvtest.RequireValues(t, reader, []string{"current"}, key)
+	writes.Put(key, []byte("next"))
+	require.NoError(t, writes.Commit(t.Context()))
+}
+
+func (f writeFixture) testLostLocks(t *testing.T) {
+	for name, lock := range map[string]func(writes *kv.Transaction, key []byte) (references [][]byte){
+		"write": func(w *kv.Transaction, key []byte) [][]byte { w.Put(key, []byte("lost update")); return nil },
+		"lock": func(w *kv.Transaction, key []byte) [][]byte {
+			w.Lock(key, storepb.LockMode_LOCK_MODE_UPDATE)
+			return nil
+		},
+		"reference": func(_ *kv.Transaction, key []byte) [][]byte { return [][]byte{key} },
+	} {
+		locked, written := f.createRows(t)
+		writes := f.client.BeginTransaction(kvtest.BeginReader(t, f.client))
+		writes.Put(written, []byte("new"))
+		areLocked, err := writes.EndStatementWithReferences(t.Context(), lock(writes, locked))
+		require.NoError(t, err)
+		require.True(t, areLocked, name)
+		writes.LoseLocks(t, locked)
+		// This leaves no version that a check could find.
+		require.NoError(t, kvtest.CommitWrites(t.Context(), f.client, func(w *kv.Transaction) { w.Lock(locked, storepb.LockMode_LOCK_MODE_UPDATE) }))
+		writes.ReplayFirstAcquire(t, locked)
+		kvtest.RequireCode(t, pgerrcode.SerializationFailure, writes.Commit(t.Context()))
+		writes.RollbackAndWait()
+		kvtest.RequireValues(t, kvtest.BeginReader(t, f.client), []string{"old", "old"}, locked, written)
+	}
+}
+
+func (f writeFixture) testLostLockOfMovedKey(t *testing.T) {
+	key, _ := f.createRows(t)
+	writes := f.client.BeginTransaction(kvtest.BeginReader(t, f.client))
+	writes.Put(key, []byte("lost update"))
+	require.NoError(t, writes.EndStatement(t.Context()))
+	writes.LoseLocks(t, key)
+	f.moveRange(t, key)
+	require.NoError(t, kvtest.CommitWrites(t.Context(), f.client, func(w *kv.Transaction) { w.Put(key, []byte("new")) }))
+	kvtest.RequireCode(t, pgerrcode.SerializationFailure, writes.Commit(t.Context()))
+}
+
+func (f writeFixture) testMoveWaitsForLocks(t *testing.T) {
+	key, other := f.createRows(t)
+	moved := f.findRange(key)
+	writes := f.client.BeginTransaction(kvtest.BeginReader(t, f.client))
+	writes.Put(key, []byte("new"))
+	require.NoError(t, writes.EndStatement(t.Context()))
+	moveIDs, err := f.client.Meta.BeginMoves(t.Context(), &metapb.BeginMovesCommand{Automatic: true, Moves: []*storepb.Move{{
+		SourceGroupId: moved.GroupID, DestinationGroupId: f.findRange(other).GroupID, Spans: []*storepb.Span{{Start: moved.Start, End: moved.End}},
+	}}})
+	require.NoError(t, err)
+	require.NotZero(t, moveIDs[0])
+	require.Eventually(t, func() bool {
+		unfinished, err := f.client.Meta.ListMoves(t.Context())
+		return err == nil && len(unfinished) == 0
+	}, kvtest.WaitTimeout, 10*time.Millisecond)
+	require.NoError(t, writes.Commit(t.Context()))
+	require.Equal(t, moved.GroupID, f.findRange(key).GroupID)
+}
+
+func (f writeFixture) restartStore(t *testing.T, index int) {
+	store := f.cluster.Stores[index]
+	store.Terminate()
+	require.NoError(t, store.Start())
+	require.NoError(t, f.cluster.WaitUntilReady(t.Context(), store))
+	operator, err := admin.Open(f.cluster.ClientConfig)
+	require.NoError(t, err)
+	defer operator.Close()
+	require.Eventually(t, func() bool {
+		status, err := operator.GetStatus(t.Context())
+		return err == nil && status.UnderReplicatedGroupCount+status.UnavailableGroupCount == 0
+	}, kvtest.WaitTimeout, 20*time.Millisecond)
+}
+
+func (f writeFixture) testPlannedRestarts(t *testing.T) {
+	first, second := f.createRows(t)
+	for index := range f.cluster.Stores {
+		writes := f.client.BeginTransaction(kvtest.BeginReader(t, f.client))
+		writes.Put(first, []byte("new"))
+		writes.Lock(second, storepb.LockMode_LOCK_MODE_SHARE)
+		require.NoError(t, writes.EndStatement(t.Context()))
+		f.restartStore(t, index)
+		for _, key := range [][]byte{first, second} {
+			err := kvtest.CommitWrites(t.Context(), f.client, func(w *kv.Transaction) { w.LockWithoutWaiting(key, storepb.LockMode_LOCK_MODE_UPDATE) })
+			require.ErrorAs(t, err, new(*kv.LockUnavailableError))
+		}
+		require.NoError(t, writes.Commit(t.Context()))
+	}
+}

@@ -1,0 +1,100 @@
+package jobs
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ordex.invalid/ordex.git/internal/api/backup"
+	"ordex.invalid/ordex.git/internal/api/backup/continuous"
+	"ordex.invalid/ordex.git/internal/api/bulkpb"
+	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+)
+
+// A base backup is due after half the retention, or once the log is as large as the last base, and at least minChainBytes.
+const minChainBytes = 1 << 30
+
+// maintainBases takes base backups and deletes the expired ones, beside the writer of the log, until ctx ends.
+func (a *archiver) maintainBases(ctx context.Context) error {
+	backoff := wait.NewBackoff(logInterval, time.Minute)
+	for {
+		err := a.takeNextBase(ctx)
+		a.setBaseProblem(err)
+		if err == nil {
+			backoff.Reset()
+		} else if err := backoff.Sleep(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (a *archiver) setBaseProblem(err error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.baseProblem = ""; err != nil {
+		a.baseProblem = "cannot take or delete a base backup: " + err.Error()
+	}
+}
+
+func (a *archiver) getProgress() (latest *continuous.Progress, retention int64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return proto.CloneOf(a.last.Progress), a.definition.Retention
+}
+
+// takeNextBase deletes what expires until a base backup is due, and then takes it.
+func (a *archiver) takeNextBase(ctx context.Context) error {
+	bases, nextNumber, err := a.archive.ListBases(ctx)
+	for first := (*continuous.Base)(nil); err == nil; err = wait.Sleep(ctx, logInterval) {
+		latest, retention := a.getProgress()
+		if oldest := continuous.FindOldestNeededBase(bases, latest, retention); oldest != nil && oldest != first {
+			// A location that forbids deletions must still get its base backups.
+			first = oldest
+			a.setBaseProblem(a.archive.RemoveBefore(ctx, oldest))
+			latest, _ = a.getProgress()
+		}
+		if isBaseDue(bases, latest, retention) {
+			return a.takeBase(ctx, &continuous.Base{Number: nextNumber, Progress: latest})
+		}
+	}
+	return err
+}
+
+func isBaseDue(bases []*continuous.Base, latest *continuous.Progress, retention int64) bool {
+	if len(bases) == 0 {
+		return true
+	}
+	newest := bases[len(bases)-1]
+	return newest.Progress.ChainStart != latest.ChainStart || latest.ElapsedTime-newest.Progress.ElapsedTime >= retention/2 ||
+		latest.LogBytes >= newest.Progress.LogBytes+max(backup.SumSizes(newest.Export.Manifest.Extents), minChainBytes)
+}
+
+// takeBase completes base at a new snapshot, which is therefore not older than its log file.
+func (a *archiver) takeBase(ctx context.Context, base *continuous.Base) error {
+	return a.schemas.WithSnapshot(ctx, func(reader *kv.Reader) error {
+		snapshot := reader.Snapshot()
+		schema, err := a.schemas.LoadCatalog(snapshot)
+		if err != nil {
+			return err
+		}
+		present, err := a.slot.ReadInterval(ctx, math.MaxUint64)
+		if err != nil {
+			return err
+		}
+		base.Time, base.Counters, base.Catalog = present.EndTime, present.Counters, snapshot.Catalog.Encode()
+		base.Progress.ElapsedTime = time.Since(a.originTime).Microseconds()
+		description := &bulkpb.Manifest{}
+		_, indexIDs, err := describeEntries(schema, description, newCounterReader(base.Counters))
+		if err := cmp.Or(err, checkRestoredSize(description)); err != nil {
+			return err
+		}
+		if base.Export, err = a.exportIndexes(ctx, continuous.GetBaseDirectory(base.Number), indexIDs, snapshot.Timestamp); err != nil {
+			return err
+		}
+		return a.archive.WriteBase(ctx, base)
+	})
+}

@@ -1,0 +1,92 @@
+package transaction_test
+
+import (
+	"testing"
+
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
+	"ordex.invalid/ordex.git/internal/tools/cluster"
+)
+
+func startClusterWithHistory(t *testing.T) *cluster.Cluster {
+	return clustertest.Start(t, cluster.Options{MetaCount: 1, Flags: map[cluster.Role][]string{cluster.RoleMeta: {"--gc-delay=100ms", "--history-retention=1h"}}})
+}
+
+func buildReadTimeStatement(client *sqltest.Client) string {
+	return "SET ordex.read_time = '" + client.MustRun("SELECT clock_timestamp()") + "'"
+}
+
+func TestReadTimeShowsEarlierTables(t *testing.T) {
+	t.Parallel()
+	dsn := startClusterWithHistory(t).DSNs[0]
+	reader, writer := sqltest.Connect(t, dsn), sqltest.Connect(t, dsn)
+	writer.MustRun("CREATE TABLE items (id serial PRIMARY KEY, price int); INSERT INTO items (price) VALUES (10)")
+	const query = "SELECT * FROM items WHERE id = 1"
+	expectedRows := map[string]string{}
+	first := buildReadTimeStatement(writer)
+	for _, change := range []string{
+		"UPDATE items SET price = 20", "ALTER TABLE items ADD note text DEFAULT 'new'", "ALTER TABLE items ALTER price TYPE numeric(5, 2)",
+		"ALTER TABLE items DROP price", "TRUNCATE items", "DROP TABLE items; CREATE TABLE items (id int); INSERT INTO items VALUES (1)",
+	} {
+		expected := writer.MustRun(query)
+		expectedRows[buildReadTimeStatement(writer)] = expected
+		writer.MustRun(change)
+	}
+	// The repetitions fill the caches of rows and plans.
+	for range 10 {
+		for statement, expected := range expectedRows {
+			reader.MustRun(statement)
+			reader.Expect(query, expected)
+			writer.Expect(query, "1")
+		}
+	}
+	reader.Expect("RESET ordex.read_time; "+query+"; "+first+"; "+query+"; RESET ALL; "+query, "RESET\n1\nSET\n1|10\nRESET\n1")
+	reader.Expect("SELECT current_setting('ordex.read_time') = ''", "t")
+
+	writer.MustRun("BEGIN; LOCK TABLE items")
+	reader.MustRun(first)
+	reader.Expect("COPY items TO STDOUT", "1\t10\nCOPY 1")
+	reader.Expect("BEGIN; DECLARE c CURSOR FOR "+query+"; SELECT set_config('ordex.read_time', '', true) = ''; FETCH c; COMMIT", "BEGIN\nDECLARE CURSOR\nt\n1|10\nFETCH 1\nCOMMIT")
+	reader.Expect("SELECT pg_try_advisory_xact_lock(1), price FROM items", "t|10")
+	writer.MustRun("COMMIT")
+	for _, statement := range []string{
+		"DELETE FROM items", "INSERT INTO items VALUES (5)", query + " FOR UPDATE", "SELECT nextval('items_id_seq')", "DROP TABLE items",
+		"CREATE TABLE other (id int)", "TRUNCATE items", "CREATE INDEX ON items (price)", "ANALYZE items", "GRANT SELECT ON items TO PUBLIC",
+	} {
+		reader.Expect(statement, "ERROR 25006")
+	}
+	reader.MustRun("DISCARD ALL")
+	for statement, expected := range map[string]string{
+		"BEGIN ISOLATION LEVEL REPEATABLE READ; " + query + "; " + first: "BEGIN\n1\nERROR 25001",
+		"DELETE FROM items; " + first:                                    "DELETE 1\nERROR 25001",
+		"SET ordex.read_time = '2001-01-01'; " + query:                   "SET\nERROR 72000",
+		"SET ordex.read_time = '9001-01-01'; " + query:                   "SET\nERROR 22023",
+		"SET ordex.read_time = 'infinity'":                               "ERROR 22023",
+		"SET ordex.read_time = '-infinity'":                              "ERROR 22023",
+		"SET ordex.read_time = 'invalid'":                                "ERROR 22023",
+	} {
+		reader.Expect(statement, expected)
+		reader.MustRun("ROLLBACK")
+	}
+}
+
+func TestReadTimeChecksPresentPrivileges(t *testing.T) {
+	t.Parallel()
+	dsn := startClusterWithHistory(t).DSNs[0]
+	reader, admin := sqltest.Connect(t, dsn), sqltest.Connect(t, dsn)
+	admin.MustRun(`CREATE ROLE clerk SUPERUSER; CREATE ROLE staff; GRANT staff TO clerk; CREATE SCHEMA hidden;
+		CREATE TABLE revoked (id int); CREATE TABLE granted (id int); CREATE TABLE dropped (id int); CREATE TABLE moved (id int); CREATE TABLE shared (id int);
+		GRANT SELECT ON revoked, dropped, moved TO clerk; GRANT SELECT ON shared TO staff;
+		CREATE VIEW own_view AS SELECT * FROM revoked; ALTER VIEW own_view OWNER TO clerk`)
+	reader.MustRun(buildReadTimeStatement(admin))
+	admin.MustRun(`ALTER ROLE clerk NOSUPERUSER; REVOKE staff FROM clerk; REVOKE SELECT ON revoked FROM clerk; CREATE ROLE auditor;
+		GRANT SELECT ON granted TO clerk, auditor; DROP TABLE dropped; ALTER TABLE moved SET SCHEMA hidden`)
+	for _, name := range []string{"revoked", "dropped", "moved", "shared"} {
+		reader.Expect("RESET ROLE; SELECT count(*) FROM "+name, "RESET\n0")
+		reader.Expect("SET ROLE clerk; SELECT count(*) FROM "+name, "SET\nERROR 42501")
+	}
+	reader.Expect("SELECT count(*) FROM own_view", "ERROR 42501")
+	reader.Expect("SET ROLE auditor; SELECT count(*) FROM granted", "SET\n0")
+	admin.MustRun("REVOKE SELECT ON granted FROM auditor")
+	reader.Expect("SELECT count(*) FROM granted", "ERROR 42501")
+}

@@ -1,0 +1,97 @@
+package transaction
+
+import (
+	"context"
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+const (
+	// A statement pauses the updates of its table after maxBulkRestartCount attempts with minBulkRowCount rows have met a conflict.
+	maxBulkRestartCount = 2
+	minBulkRowCount     = 1024
+)
+
+func newTableLockKey(tableID uint32, mode storepb.LockMode) metapb.AdvisoryKey {
+	return metapb.AdvisoryKey{Value: int64(tableID), PartCount: metapb.TableLockPartCount, Mode: mode}
+}
+
+// TableUse is what a statement does to a table.
+type TableUse int
+
+const (
+	// AddsRows stands for plain inserts and KEY SHARE locks, which cannot make another statement restart.
+	AddsRows TableUse = iota
+	// ChangesRows stands for all other writes and locks.
+	ChangesRows
+	// ChangesRowsWithoutWaiting is ChangesRows in a statement with NOWAIT or SKIP LOCKED.
+	ChangesRowsWithoutWaiting
+)
+
+// waitForUpdatePause waits while another transaction has paused the updates of table, and reports whether it has.
+func (t *Transaction) waitForUpdatePause(ctx context.Context, table *catalog.Table, use TableUse) (hasWaited bool, err error) {
+	// The statement that has paused updates may be waiting for this transaction's rows, or for its pause.
+	if use != ChangesRows || slices.Contains(t.lockedTableIDs, table.ID) || len(t.updatePauses) > 0 {
+		return false, nil
+	}
+	barrier := t.reader.Snapshot().Catalog.GetTable(table.ID).GetWriteBarrier()
+	if !barrier.GetAdmitsWriters() || barrier.TransactionId == t.GetID() || slices.Contains(t.awaitedPauses, barrier.Timestamp) {
+		return false, nil
+	}
+	if err := t.ConfirmSnapshot(ctx); err != nil {
+		return false, err
+	}
+	ctx, cancel := t.writes.WithLockTimeout(ctx)
+	defer cancel()
+	if err := t.services.Schemas.WaitForUpdatePause(ctx, table.ID, &t.services.pauseLeases); err != nil {
+		return false, err
+	}
+	t.awaitedPauses = append(t.awaitedPauses, barrier.Timestamp)
+	return true, nil
+}
+
+// pauseUpdatesIfStarved precedes a restart. The locks of the earlier attempts do not cover the rows that others keep inserting
+// and updating, so a long statement ends only if those updates wait for one attempt.
+func (t *Transaction) pauseUpdatesIfStarved(ctx context.Context) error {
+	s := &t.statement
+	if !t.writes.HasConflict() || t.effects.written.rowCount-s.effects.written.rowCount < minBulkRowCount {
+		return nil
+	}
+	s.bulkRestartCount++
+	for _, tableID := range s.lockedTableIDs {
+		key := newTableLockKey(tableID, storepb.LockMode_LOCK_MODE_UPDATE)
+		if s.bulkRestartCount < maxBulkRestartCount || t.getAdvisoryLocks().IsHeld(key) {
+			continue
+		}
+		// The holders of the lock may be waiting for this statement's rows, so it only tries.
+		isGranted, err := t.AcquireAdvisoryLock(ctx, kv.AdvisoryRequest{Key: key, ProcessID: t.processID})
+		if isGranted {
+			var resume func()
+			resume, err = t.services.Schemas.PauseUpdates(ctx, tableID, t.GetID(), t.advisoryLocks.GetLockWait)
+			t.updatePauses = append(t.updatePauses, updatePause{key, resume})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// updatePause is a table lock that lasts until the client's statement has prepared its writes.
+type updatePause struct {
+	key    metapb.AdvisoryKey
+	resume func()
+}
+
+// ResumeUpdates follows the last attempt of a statement, and precedes any wait for the client.
+func (t *Transaction) ResumeUpdates() {
+	for _, pause := range t.updatePauses {
+		pause.resume()
+		t.advisoryLocks.RemoveTransactionUse(pause.key)
+	}
+	t.updatePauses = nil
+}

@@ -1,0 +1,112 @@
+package meta
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ordex.invalid/ordex.git/internal/api/feed"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+)
+
+const (
+	// truncationInterval is long, since each truncation costs every written group a log entry and a range deletion.
+	truncationInterval = 10 * time.Second
+	// The change log may take this part of a store's disk, and no more than is still available.
+	changeLogDiskDivisor = 10
+)
+
+func (s *server) registerChangeLogHandlers() {
+	s.handleBlocking(metapb.MethodListSlots, newLeaderHandler(s, (*leader).listSlots))
+	s.handleBlocking(metapb.MethodReadChangeInterval, newLeaderHandler(s, (*leader).readChangeInterval))
+	s.handleBlocking(metapb.MethodGetPastState, limitConcurrency(newLeaderHandler(s, (*leader).getPastState)))
+}
+
+// readWallTime returns microseconds since 1970.
+func (s *server) readWallTime() int64 { return s.config.ReadWallClock().UnixMicro() }
+
+func (l *leader) listSlots(ctx context.Context, _ *metapb.Empty) (*metapb.SlotList, error) {
+	if err := l.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	return &metapb.SlotList{Slots: l.machine.ListSlots()}, nil
+}
+
+func (l *leader) readChangeInterval(ctx context.Context, request *metapb.ChangeIntervalRequest) (*metapb.ChangeIntervalReply, error) {
+	currentTime := l.readWallTime()
+	if err := l.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	return l.machine.ReadChangeInterval(request, currentTime), nil
+}
+
+func (l *leader) getPastState(ctx context.Context, request *metapb.PastStateRequest) (*metapb.PastStateReply, error) {
+	currentTime := l.readWallTime()
+	if err := l.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	return l.machine.GetPastState(request, currentTime), nil
+}
+
+// confirmCapture requires the positions at which groups have reported that they capture.
+func (l *leader) confirmCapture(ctx context.Context, _ time.Time) error {
+	capture := l.machine.GetCaptureSettings()
+	if !capture.GetIsEnabled() {
+		return nil
+	}
+	command := &metapb.ConfirmCaptureCommand{Generation: capture.Generation}
+	for _, group := range l.machine.ListUncapturedGroups() {
+		if report := l.stores.getGroupReport(group.Id); report.GetCapture().GetGeneration() == capture.Generation {
+			command.Positions = append(command.Positions, report.Applied)
+		}
+	}
+	if len(command.Positions) == 0 {
+		return nil
+	}
+	return l.propose(ctx, metapb.MethodConfirmCapture, command, nil)
+}
+
+// truncateChangeLog releases what all slots have read, and gives up the slowest if the log is too large for a store.
+func (l *leader) truncateChangeLog(ctx context.Context, _ time.Time) error {
+	capture, oldestCursor := l.machine.GetCaptureSettings(), l.machine.GetOldestCursor()
+	if oldestCursor == math.MaxUint64 {
+		return nil
+	}
+	request := &metapb.TruncateChangeLogRequest{}
+	view := l.machine.GetView()
+	if storeID := l.stores.findOversizedChangeLog(view.Topology, capture); storeID != 0 && isMostlyUnread(capture, oldestCursor, view.Timestamp) {
+		request.MinCursor, request.Reason = (oldestCursor+view.Timestamp+1)/2, fmt.Sprintf("the unread changes became too large for the disk of store %d", storeID)
+		slog.Warn("invalidating the slowest consumers of the change log", "reason", request.Reason)
+	} else if oldestCursor == capture.GetTruncatedThrough() {
+		return nil
+	}
+	return l.propose(ctx, metapb.MethodTruncateChangeLog, request, nil)
+}
+
+// isMostlyUnread reports whether a truncation at oldestCursor would keep more than half of the commits in the log.
+func isMostlyUnread(capture *storepb.CaptureSettings, oldestCursor, latestTimestamp uint64) bool {
+	return oldestCursor < (capture.GetTruncatedThrough()+latestTimestamp+1)/2
+}
+
+// findOversizedChangeLog returns a store whose change log exceeds its limit, or 0. It counts only the groups that have applied capture.
+func (t *storeTracker) findOversizedChangeLog(topology *feed.Topology, capture *storepb.CaptureSettings) uint32 {
+	logBytes := map[uint32]uint64{}
+	for _, group := range topology.ListGroups() {
+		report := t.getGroupReport(group.Id)
+		if !proto.Equal(report.GetCapture(), capture) {
+			continue
+		}
+		for _, storeID := range group.StoreIds {
+			logBytes[storeID] += report.GetChangeLogBytes()
+			if usage := t.getDiskUsage(storeID); usage.CapacityBytes > 0 && logBytes[storeID] > min(usage.CapacityBytes/changeLogDiskDivisor, usage.AvailableBytes) {
+				return storeID
+			}
+		}
+	}
+	return 0
+}

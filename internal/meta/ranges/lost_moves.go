@@ -1,0 +1,183 @@
+package ranges
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/api/feed"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+)
+
+// moveSearch derives the owners of keys from the groups that have them, after meta or the groups have lost the steps of moves.
+// Outside an unfinished move, only one group has a key, apart from lagging ones.
+type moveSearch struct {
+	recovery *metapb.Recovery
+	ranges   rangemap.Map
+	// inspect calls the leader of a group.
+	inspect func(groupID uint32, spans ...*storepb.Span) (*storepb.InspectReply, error)
+	// unfinishedMoves has an entry for each searched group.
+	unfinishedMoves map[uint32][]*storepb.Move
+	// foreignHolders maps the start of a range to the groups, other than its owner, that have keys in it.
+	foreignHolders map[string][]uint32
+}
+
+// findLostMoves returns the edits that give each key of the searched groups to the group that has it.
+func findLostMoves(ctx context.Context, cluster Cluster, recovery *metapb.Recovery) ([]rangemap.Edit, error) {
+	view := cluster.Machine.GetView()
+	search := moveSearch{recovery: recovery, ranges: view.Ranges, inspect: func(groupID uint32, spans ...*storepb.Span) (*storepb.InspectReply, error) {
+		ctx, cancel := context.WithTimeout(ctx, finishTimeout)
+		defer cancel()
+		reply := &storepb.InspectReply{}
+		err := cluster.callLeader(ctx, groupID, storepb.MethodInspect, &storepb.InspectRequest{GroupId: groupID, Spans: spans}, reply, reply.GetOutcome)
+		if err == nil && getPosition(groupID, reply.Outcome).GetEpoch() < view.Topology.GetGroup(groupID).Epoch {
+			err = fmt.Errorf("group %d has not been re-formed yet", groupID)
+		}
+		return reply, err
+	}}
+	return search.run(slices.DeleteFunc(recovery.SearchedGroupIds, func(groupID uint32) bool {
+		return view.Topology.GetGroup(groupID).IsDropped || cluster.GetGroupStatus(groupID).IsLost && !hasLiveStore(view.Topology, groupID)
+	}))
+}
+
+func hasLiveStore(topology *feed.Topology, groupID uint32) bool {
+	return slices.ContainsFunc(topology.ListCandidateStores(groupID), (*metapb.Store).GetLive)
+}
+
+func (s *moveSearch) run(groupIDs []uint32) (edits []rangemap.Edit, err error) {
+	s.unfinishedMoves, s.foreignHolders = map[uint32][]*storepb.Move{}, map[string][]uint32{}
+	for _, groupID := range groupIDs {
+		if err := s.findForeignRanges(groupID); err != nil {
+			return nil, err
+		}
+	}
+	for _, start := range slices.Sorted(maps.Keys(s.foreignHolders)) {
+		current, _ := s.ranges.Find([]byte(start))
+		holderIDs, err := s.listHolders(current)
+		if err != nil {
+			return nil, err
+		}
+		for key := current.Start; len(holderIDs) > 1 && bytes.Compare(key, current.End) < 0; {
+			ownerID, end, err := s.findFirstOwner(holderIDs, &storepb.Span{Start: key, End: current.End})
+			if err != nil {
+				return nil, err
+			}
+			edits, key = append(edits, rangemap.Edit{Start: key, GroupID: ownerID}), end
+		}
+	}
+	return edits, nil
+}
+
+// listHolders returns the owner of a range, and then the groups that can take keys from it. A lagging group may have missed
+// the deletion of the range, and so counts only if the owner has missed its arrival.
+func (s *moveSearch) listHolders(current rangemap.Range) ([]uint32, error) {
+	holderIDs := []uint32{current.GroupID}
+	if s.recovery.FindSurvivor(current.GroupID) == nil {
+		return holderIDs, nil
+	}
+	ownedKey, err := s.findFirstKey(current.GroupID, &storepb.Span{Start: current.Start, End: current.End})
+	for _, groupID := range s.foreignHolders[string(current.Start)] {
+		isSource := slices.ContainsFunc(s.unfinishedMoves[current.GroupID], func(move *storepb.Move) bool { return move.SourceGroupId == groupID })
+		if ownedKey == nil || isSource || !slices.Contains(s.recovery.LaggingGroupIds, groupID) {
+			holderIDs = append(holderIDs, groupID)
+		}
+	}
+	return holderIDs, err
+}
+
+// findForeignRanges skips from each key that the group has but does not own to the end of its range.
+func (s *moveSearch) findForeignRanges(groupID uint32) error {
+	for spans := listUnownedSpans(s.ranges, groupID); len(spans) > 0; {
+		reply, err := s.inspect(groupID, spans...)
+		if err != nil {
+			return err
+		}
+		s.unfinishedMoves[groupID] = reply.UnfinishedMoves
+		var remaining []*storepb.Span
+		for index, key := range reply.FirstKeys {
+			if len(key) == 0 {
+				continue
+			}
+			next := rangemap.GetIndexStart(encoding.GetIndexID(key) + 1)
+			if foreign, found := s.ranges.Find(key); found {
+				s.foreignHolders[string(foreign.Start)] = append(s.foreignHolders[string(foreign.Start)], groupID)
+				next = foreign.End
+			}
+			if bytes.Compare(next, spans[index].End) < 0 {
+				remaining = append(remaining, &storepb.Span{Start: next, End: spans[index].End})
+			}
+		}
+		spans = remaining
+	}
+	return nil
+}
+
+// findFirstKey returns nil if the group has no key in the sorted spans, or is not searched.
+func (s *moveSearch) findFirstKey(groupID uint32, spans ...*storepb.Span) ([]byte, error) {
+	if _, isSearched := s.unfinishedMoves[groupID]; !isSearched {
+		return nil, nil
+	}
+	reply, err := s.inspect(groupID, spans...)
+	if index := slices.IndexFunc(reply.GetFirstKeys(), func(key []byte) bool { return len(key) > 0 }); index >= 0 {
+		return reply.FirstKeys[index], err
+	}
+	return nil, err
+}
+
+// findFirstOwner returns the one of holderIDs that owns the start of span, and a key up to which it does.
+func (s *moveSearch) findFirstOwner(holderIDs []uint32, span *storepb.Span) (ownerID uint32, end []byte, err error) {
+	var firstKeys []rangemap.Edit
+	for _, groupID := range holderIDs {
+		key, err := s.findFirstKey(groupID, span)
+		if err != nil {
+			return 0, nil, err
+		}
+		if key != nil {
+			firstKeys = append(firstKeys, rangemap.Edit{Start: key, GroupID: groupID})
+		}
+	}
+	if len(firstKeys) == 0 {
+		return holderIDs[0], span.End, nil
+	}
+	slices.SortStableFunc(firstKeys, func(a, b rangemap.Edit) int { return bytes.Compare(a.Start, b.Start) })
+	first := firstKeys[0]
+	end = span.End
+	if index := slices.IndexFunc(firstKeys, func(other rangemap.Edit) bool { return !bytes.Equal(other.Start, first.Start) }); index >= 0 {
+		end = firstKeys[index].Start
+	}
+	for _, holderID := range holderIDs {
+		for _, move := range s.unfinishedMoves[holderID] {
+			for _, moving := range move.Spans {
+				if (rangemap.Range{Start: moving.Start, End: moving.End}).Contains(first.Start) {
+					if ownerID, err = s.decideMove(move); !slices.Contains(holderIDs, ownerID) {
+						ownerID = first.GroupID
+					}
+					return ownerID, moving.End, err
+				}
+				if bytes.Compare(first.Start, moving.Start) < 0 && bytes.Compare(moving.Start, end) < 0 {
+					end = moving.Start
+				}
+			}
+		}
+	}
+	return first.GroupID, end, nil
+}
+
+// decideMove returns the destination if either group has finished the move as switched, and otherwise the source.
+func (s *moveSearch) decideMove(move *storepb.Move) (ownerID uint32, err error) {
+	sourceKey, err := s.findFirstKey(move.SourceGroupId, move.Spans...)
+	if err != nil || sourceKey == nil {
+		return move.DestinationGroupId, err
+	}
+	destinationKey, err := s.findFirstKey(move.DestinationGroupId, move.Spans...)
+	isImporting := slices.ContainsFunc(s.unfinishedMoves[move.DestinationGroupId], func(other *storepb.Move) bool { return other.Id == move.Id })
+	if destinationKey != nil && !isImporting {
+		return move.DestinationGroupId, err
+	}
+	return move.SourceGroupId, err
+}

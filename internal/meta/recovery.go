@@ -1,0 +1,78 @@
+package meta
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"ordex.invalid/ordex.git/internal/api/commitclock"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/replication"
+)
+
+// previewMember tells `ordex admin recover` what meta would know if it continued from this member.
+func (s *server) previewMember(ctx context.Context, _ *metapb.Empty) (*metapb.MemberPreview, error) {
+	machine, err := s.machine.Clone()
+	if err != nil {
+		return nil, err
+	}
+	entries, err := s.replica.ReadEntriesAfter(ctx, machine.GetAppliedPosition().Index)
+	if err := cmp.Or(err, machine.Apply(entries)); err != nil {
+		return nil, err
+	}
+	view := machine.GetView()
+	preview := &metapb.MemberPreview{
+		Timestamp: view.Timestamp, ClusterVersion: uint32(machine.GetClusterVersion()), IsStandby: view.Catalog.GetSettings().IsStandby,
+		Stores: view.Topology.ListStores(), Recovery: machine.GetRecovery(),
+	}
+	for _, group := range view.Topology.ListGroups() {
+		preview.Groups, preview.Required = append(preview.Groups, group.GroupRecord), append(preview.Required, group.GetRequiredPosition())
+	}
+	if chunks := machine.ListClockChunks(); len(chunks) > 0 {
+		last := chunks[len(chunks)-1]
+		preview.LastCommitTime = commitclock.GetSample(last, len(last.TimeOffsets)-1).Time
+	}
+	return preview, nil
+}
+
+// describeRecovery returns nil unless a recovery is unfinished.
+func (s *server) describeRecovery() *metapb.Recovery {
+	recovery := s.machine.GetRecovery()
+	for _, table := range s.machine.GetView().Catalog.Tables {
+		if table.IsUnverified && recovery != nil {
+			recovery.UnverifiedTableCount++
+		}
+	}
+	if !recovery.IsUnfinished() {
+		return nil
+	}
+	return recovery
+}
+
+// beginRecovery leaves out the groups that are lost only as seen from the operator's machine, or whose stores have returned.
+func (l *leader) beginRecovery(ctx context.Context, request *metapb.BeginRecoveryCommand) (*metapb.Empty, error) {
+	topology, confirmed := l.machine.GetView().Topology, make([]*metapb.GroupLoss, len(request.Losses))
+	var inspections sync.WaitGroup
+	for index, loss := range request.Losses {
+		if group := topology.GetGroup(loss.Survivor.GetGroupId()); group != nil {
+			inspections.Go(func() {
+				found := l.findSurvivors(ctx, group.Id, slices.Concat(group.StoreIds, group.TargetStoreIds))
+				if found.Position != (directory{l.server}).GetRequiredPosition(group.Id) {
+					confirmed[index] = loss
+				}
+			})
+		}
+	}
+	inspections.Wait()
+	confirmed = slices.DeleteFunc(confirmed, func(loss *metapb.GroupLoss) bool { return loss == nil })
+	return &metapb.Empty{}, l.propose(ctx, metapb.MethodBeginRecovery, &metapb.BeginRecoveryCommand{Losses: confirmed}, nil)
+}
+
+func (s *server) findSurvivors(ctx context.Context, groupID uint32, storeIDs []uint32) replication.Survivors {
+	var nodes []replication.Node
+	for _, storeID := range storeIDs {
+		nodes = append(nodes, replication.Node{ID: storeID, Address: s.machine.GetView().Topology.GetStore(storeID).Address})
+	}
+	return replication.NewCoordinator(s.node).FindSurvivors(ctx, groupID, directory{s}.GetRequiredPosition(groupID), nodes)
+}

@@ -1,0 +1,132 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"google.golang.org/protobuf/proto"
+
+	"ordex.invalid/ordex.git/internal/api/commitclock"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/version"
+)
+
+// maxHistoryBytes bounds the history. Above it, the older half of its timestamps is dropped.
+const maxHistoryBytes = 128 << 20
+
+// history relates the timestamps from oldestTimestamp on to their wall times and catalogs. It is empty below cluster version 4.
+type history struct {
+	oldestTimestamp uint64
+	clock           commitclock.Clock
+	// revisions ascend, and are immutable.
+	revisions     []*metapb.CatalogRevision
+	revisionBytes int
+}
+
+func decodeHistory(encoded *metapb.History) history {
+	h := history{oldestTimestamp: encoded.GetOldestTimestamp(), clock: commitclock.New(encoded.GetClock())}
+	for _, revision := range encoded.GetRevisions() {
+		h.addRevision(revision)
+	}
+	return h
+}
+
+func (h *history) encode() *metapb.History {
+	return &metapb.History{OldestTimestamp: h.oldestTimestamp, Clock: h.clock.ListChunks(), Revisions: slices.Clone(h.revisions)}
+}
+
+func (h *history) addRevision(revision *metapb.CatalogRevision) {
+	h.revisions = append(h.revisions, revision)
+	h.revisionBytes += proto.Size(revision)
+}
+
+// listRevisionsAfter returns a suffix of revisions.
+func listRevisionsAfter(revisions []*metapb.CatalogRevision, timestamp uint64) []*metapb.CatalogRevision {
+	return revisions[sort.Search(len(revisions), func(index int) bool { return revisions[index].Edit.Version > timestamp }):]
+}
+
+func (h *history) dropBelow(timestamp uint64) {
+	h.oldestTimestamp = max(h.oldestTimestamp, timestamp)
+	h.clock.DropBelow(timestamp)
+	count := len(h.revisions) - len(listRevisionsAfter(h.revisions, timestamp))
+	for _, revision := range h.revisions[:count] {
+		h.revisionBytes -= proto.Size(revision)
+	}
+	h.revisions = slices.Delete(h.revisions, 0, count)
+}
+
+func (s *state) keepsHistory() bool { return version.Cluster(s.clusterVersion) >= version.Sale }
+
+// recordCatalogUpdate precedes the application of an update of the catalog.
+func (s *state) recordCatalogUpdate(update *metapb.Update) {
+	edit := &metapb.CatalogEdit{Version: update.CatalogVersion, Tables: update.Tables, DroppedTableIds: update.DroppedTableIds, Settings: update.Settings}
+	s.history.addRevision(&metapb.CatalogRevision{Edit: edit, Inverse: s.view.Catalog.Invert(edit)})
+}
+
+// getOldestNeededTimestamp returns the oldest timestamp that a read or a slot can use.
+func (s *state) getOldestNeededTimestamp() uint64 {
+	return min(s.view.GCWatermark, s.getOldestCursor())
+}
+
+// trimHistory follows a rise of the GC watermark.
+func (s *state) trimHistory() {
+	if !s.keepsHistory() {
+		return
+	}
+	h := &s.history
+	h.dropBelow(s.getOldestNeededTimestamp())
+	if h.revisionBytes+h.clock.GetSizeBytes() > maxHistoryBytes {
+		h.dropBelow((h.oldestTimestamp + s.view.Timestamp + 1) / 2)
+		s.invalidateSlots(h.oldestTimestamp, fmt.Sprintf("meta keeps at most %d MiB of schema changes and commit times", maxHistoryBytes>>20))
+	}
+}
+
+// GetHistoryStart returns the oldest timestamp whose catalog is known.
+func (m *Machine) GetHistoryStart() uint64 {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.state.history.oldestTimestamp
+}
+
+// ListClockChunks returns the samples of the commit clock.
+func (m *Machine) ListClockChunks() []*metapb.ClockChunk {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.state.history.clock.ListChunks()
+}
+
+// IsClockSampleDue reports whether the commit clock needs a sample at currentTime.
+func (m *Machine) IsClockSampleDue(currentTime int64) bool {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.state.history.clock.IsSampleDue(currentTime)
+}
+
+// GetPastState answers request. currentTime was read before the applied state was confirmed to be the latest.
+func (m *Machine) GetPastState(request *metapb.PastStateRequest, currentTime int64) *metapb.PastStateReply {
+	m.mutex.RLock()
+	view, past := m.state.view, m.state.history.encode()
+	m.mutex.RUnlock()
+	timestamp := request.Timestamp
+	if timestamp == 0 {
+		search := commitclock.NewSearch(request.Time)
+		search.AddChunks(past.Clock, 0)
+		search.Add(commitclock.Sample{Time: currentTime, Timestamp: view.Timestamp})
+		if _, isInGap := search.FindGap(); !isInGap {
+			timestamp = search.GetTimestamp()
+		}
+	}
+	if timestamp < max(past.OldestTimestamp, 1) || timestamp > view.Timestamp {
+		return &metapb.PastStateReply{CurrentTime: currentTime}
+	}
+	catalog := view.Catalog
+	for _, revision := range slices.Backward(listRevisionsAfter(past.Revisions, timestamp)) {
+		catalog = catalog.Edit(revision.Inverse)
+	}
+	reply := &metapb.PastStateReply{Timestamp: timestamp, Catalog: catalog.Encode(), CurrentTime: currentTime}
+	if catalog.Version == request.KnownCatalogVersion {
+		reply.Catalog.Tables = nil
+	}
+	return reply
+}

@@ -1,0 +1,182 @@
+package meta
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"ordex.invalid/ordex.git/internal/api/feed"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/meta/placement"
+	"ordex.invalid/ordex.git/internal/meta/state"
+	"ordex.invalid/ordex.git/internal/replication"
+)
+
+const (
+	// A meta that is behind collects heartbeats for minSurveyDuration, and up to maxSurveyDuration while a live store is missing.
+	minSurveyDuration, maxSurveyDuration = 4 * metapb.HeartbeatInterval, 20 * metapb.HeartbeatInterval
+	inspectionTimeout                    = 5 * time.Second
+	concurrentInspectionCount            = 32
+)
+
+// storeSurvey is the leader of a meta that is behind the stores. It learns the stores and groups from them, and serves nothing else.
+type storeSurvey struct {
+	*server
+	mutex sync.Mutex
+	// reports has the last heartbeat's replicas, by store ID.
+	reports map[uint32]*replicationpb.StoreReport
+}
+
+// newSurveyHandler passes a request to serve during a storeSurvey, and otherwise to next.
+func newSurveyHandler[Request any, Pointer message[Request], Reply proto.Message](
+	s *server, serve func(*storeSurvey, context.Context, Pointer) (Reply, error), next handler,
+) handler {
+	return func(ctx context.Context, encoded []byte) []byte {
+		survey := s.survey.Load()
+		if survey == nil {
+			return next(ctx, encoded)
+		}
+		return newHandler(func(ctx context.Context, request Pointer) (Reply, error) { return serve(survey, ctx, request) })(ctx, encoded)
+	}
+}
+
+// catchUpWithStores returns nil once meta is not behind.
+func (s *server) catchUpWithStores(ctx context.Context) error {
+	if !s.machine.GetRecovery().GetIsMetaBehind() {
+		return nil
+	}
+	slog.Warn("meta has lost log entries, and reads the state of the stores")
+	survey := &storeSurvey{server: s, reports: map[uint32]*replicationpb.StoreReport{}}
+	s.survey.Store(survey)
+	defer s.survey.Store(nil)
+	for startTime := time.Now(); time.Since(startTime) < minSurveyDuration || time.Since(startTime) < maxSurveyDuration && survey.lacksLiveStore(); {
+		if err := wait.Sleep(ctx, readyPollInterval); err != nil {
+			return err
+		}
+	}
+	return s.propose(ctx, metapb.MethodBeginRecovery, survey.buildCommand(ctx), nil)
+}
+
+func (s *storeSurvey) lacksLiveStore() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.machine.GetView().Topology.ListStores(), func(store *metapb.Store) bool { return store.Live && s.reports[store.Id] == nil })
+}
+
+// recordHeartbeat registers a store that only the lost entries knew.
+func (s *storeSurvey) recordHeartbeat(_ context.Context, request *metapb.HeartbeatRequest) (*metapb.HeartbeatReply, error) {
+	if store := s.machine.GetView().Topology.GetStore(request.StoreId); store.GetAddress() != request.Address || !store.GetLive() {
+		go s.registerRunningStore(request)
+	} else {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.reports[request.StoreId] = request.Replicas
+	}
+	return nil, metapb.ErrRetry
+}
+
+// registerRunningStore leaves what fails to the next heartbeat.
+func (s *storeSurvey) registerRunningStore(heartbeat *metapb.HeartbeatRequest) {
+	ctx, cancel := context.WithTimeout(context.Background(), inspectionTimeout)
+	defer cancel()
+	if reply := s.inspectReplica(ctx, heartbeat.Address, 0); reply != nil {
+		_, _ = s.registerStore(ctx, &metapb.RegisterStoreRequest{DiskId: heartbeat.DiskId, Address: heartbeat.Address, Zone: reply.Zone, StoreId: heartbeat.StoreId})
+	}
+}
+
+// inspectReplica returns nil if the call fails.
+func (s *storeSurvey) inspectReplica(ctx context.Context, address string, groupID uint32) *storepb.InspectReply {
+	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	defer cancel()
+	reply := &storepb.InspectReply{}
+	if s.node.GetPeer(address, transport.ClassControl).CallProto(ctx, storepb.MethodInspect, &storepb.InspectRequest{GroupId: groupID}, reply) != nil {
+		return nil
+	}
+	return reply
+}
+
+// listHolders returns, for each group that meta or a store knows, the stores that have or should have a replica.
+func (s *storeSurvey) listHolders(topology *feed.Topology) map[uint32][]uint32 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	holders := map[uint32][]uint32{}
+	for _, group := range topology.ListGroups() {
+		holders[group.Id] = slices.Clone(group.StoreIds)
+	}
+	for _, storeID := range slices.Sorted(maps.Keys(s.reports)) {
+		for _, replica := range s.reports[storeID].GetReplicas() {
+			if group := topology.GetGroup(replica.GroupId); (group == nil || !group.IsDropped) && !slices.Contains(holders[replica.GroupId], storeID) {
+				holders[replica.GroupId] = append(holders[replica.GroupId], storeID)
+			}
+		}
+	}
+	return holders
+}
+
+// buildCommand closes every group, with a record that its replicas accept.
+func (s *storeSurvey) buildCommand(ctx context.Context) *metapb.BeginRecoveryCommand {
+	view := s.machine.GetView()
+	command := &metapb.BeginRecoveryCommand{NewestTimestamp: view.Timestamp}
+	var inspections errgroup.Group
+	inspections.SetLimit(concurrentInspectionCount)
+	for groupID, storeIDs := range s.listHolders(view.Topology) {
+		inspections.Go(func() error {
+			found := s.findSurvivors(ctx, groupID, storeIDs)
+			var applied *storepb.InspectReply
+			if len(found.Replicas) > 0 {
+				// The loss of a group's entries needs its own confirmation.
+				found.Position = directory{s.server}.GetRequiredPosition(groupID)
+				applied = s.inspectReplica(ctx, found.Replicas[0].Node.Address, groupID)
+			}
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			command.NewestTimestamp = max(command.NewestTimestamp, applied.GetNewestTimestamp())
+			command.Groups = append(command.Groups, buildSurveyedRecord(view.Topology, groupID, storeIDs, found.Replicas))
+			command.Losses = append(command.Losses, &metapb.GroupLoss{Survivor: &metapb.Position{GroupId: groupID, Term: found.Position.Term, Index: found.Position.Index}})
+			if len(found.Replicas) > 0 {
+				command.SearchedGroupIds = append(command.SearchedGroupIds, groupID)
+			}
+			return nil
+		})
+	}
+	_ = inspections.Wait() // None fails.
+	return command
+}
+
+// buildSurveyedRecord names the stores with the best replicas, then others of holderIDs, and then any live ones.
+func buildSurveyedRecord(topology *feed.Topology, groupID uint32, holderIDs []uint32, replicas []replication.Response) *replicationpb.GroupRecord {
+	record := &replicationpb.GroupRecord{Id: groupID}
+	if known := topology.GetGroup(groupID); known != nil {
+		record.Version, record.Epoch = known.Version, known.Epoch
+	}
+	var candidateIDs []uint32
+	for _, replica := range replicas {
+		record.Version = max(record.Version, replica.State.GetReport().GetRecordVersion())
+		candidateIDs = append(candidateIDs, replica.Node.ID)
+	}
+	// A replica that does not answer may be ahead of these.
+	record.Version += state.LostVersionCount
+	record.Epoch = replication.SurveyGroup(replicas, record.Epoch).Epoch + state.LostVersionCount
+	candidateIDs = append(candidateIDs, holderIDs...)
+	for _, store := range topology.ListStores() {
+		if store.Live {
+			candidateIDs = append(candidateIDs, store.Id)
+		}
+	}
+	for _, storeID := range candidateIDs {
+		if len(record.StoreIds) < placement.ReplicaCount && !slices.Contains(record.StoreIds, storeID) {
+			record.StoreIds = append(record.StoreIds, storeID)
+		}
+	}
+	return record
+}

@@ -1,0 +1,115 @@
+package replication
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
+)
+
+// identityFileBytes is one page, whose write the death of the process cannot tear.
+const identityFileBytes = 4096
+
+// identityFile is memory that outlasts the process, but not the machine, and is no part of the data directory.
+type identityFile interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+}
+
+// identityState is what a member must remember in order to keep its Raft ID.
+type identityState struct {
+	replicaID, term, vote uint64
+	configuration         *configuration
+	// acknowledged covers every entry that the member has acknowledged.
+	acknowledged Position
+}
+
+// identityRecorder writes each change of a meta member's identityState before the member acts on it. The next process
+// can thus prove that its disk was not rolled back (I10). See journal/decisions/meta-majority.md.
+type identityRecorder struct {
+	// file is nil in a store group, and without a runtime directory.
+	file         identityFile
+	saved        identityState
+	acknowledged Position
+	// previous is the identity of the last process, until this one is admitted or promises an epoch.
+	previous *replicationpb.MetaIdentity
+}
+
+func (m *member) loadIdentity(file identityFile) {
+	previous := &replicationpb.MetaIdentity{}
+	if protodelim.UnmarshalFrom(bufio.NewReader(io.NewSectionReader(file, 0, identityFileBytes)), previous) != nil {
+		previous = nil
+	}
+	m.identity = identityRecorder{file: file, previous: previous}
+}
+
+func (m *member) saveIdentity() {
+	recorder := &m.identity
+	if recorder.file == nil || recorder.previous != nil && !m.configuration.isAdmitted() {
+		return
+	}
+	current := identityState{m.replicaID, m.term, m.vote, m.configuration, recorder.acknowledged}
+	if current == recorder.saved {
+		return
+	}
+	encoded, err := proto.Marshal(&replicationpb.MetaIdentity{
+		ReplicaId: m.replicaID, Term: m.term, Vote: m.vote, Membership: m.configuration.membership, Acknowledged: recorder.acknowledged.encode(),
+	})
+	if err == nil {
+		_, err = recorder.file.WriteAt(protowire.AppendBytes(nil, encoded), 0)
+	}
+	if err != nil {
+		recorder.closeFile() // The Host publishes a status once more as it stops.
+		panic(storageFailure{fmt.Errorf("record the Raft identity in the runtime directory: %w", err)})
+	}
+	recorder.saved, recorder.previous = current, nil
+}
+
+func (r *identityRecorder) closeFile() {
+	if r.file != nil {
+		_ = r.file.Close() // It has nothing to flush.
+		r.file = nil
+	}
+}
+
+// recordAcknowledgment precedes the acknowledgment of any entry that the log has now.
+func (m *member) recordAcknowledgment() {
+	if m.identity.file != nil {
+		m.identity.acknowledged = getLastPosition(m.log)
+		m.saveIdentity()
+	}
+}
+
+// canResumeIdentity reports whether the member would differ from the last process only as if that had been paused.
+func (m *member) canResumeIdentity() bool {
+	previous := m.identity.previous
+	membership, acknowledged := previous.GetMembership(), decodePosition(previous.GetAcknowledged())
+	own := findMember(membership, previous.GetReplicaId())
+	isSameVoter := own != nil && !own.GetIsLearner() && decodeNode(own.GetNode()) == m.host.self && membership.GetClusterId() == m.metaRecord.GetClusterId()
+	isSameEpoch := membership.GetEpoch() == m.getMinEpoch() && membership.GetEpoch() == acknowledged.Epoch()
+	hasAcknowledged := m.log.Holds(acknowledged.Term, acknowledged.Index) || getBasePosition(m.log).Covers(acknowledged)
+	// The commit index is not recorded, and without it Raft could campaign with an outdated membership.
+	hasLaterChange := m.findLastChange().GetPosition().GetIndex() > membership.GetIndex()
+	return isSameVoter && isSameEpoch && hasAcknowledged && !hasLaterChange
+}
+
+// resumeIdentity makes a member that nobody can admit a voter again, if its log has everything that it acknowledged.
+func (m *member) resumeIdentity() {
+	if !m.canResumeIdentity() {
+		return
+	}
+	previous := m.identity.previous
+	m.logger.Info("resuming the Raft identity of the last process, since the log has all entries that it acknowledged")
+	m.replicaID, m.term, m.vote = previous.GetReplicaId(), previous.GetTerm(), previous.GetVote()
+	m.node = nil
+	m.identity.acknowledged = decodePosition(previous.GetAcknowledged())
+	m.applier.mutex.Lock()
+	defer m.applier.unlock()
+	m.enterEpoch(previous.GetMembership())
+}

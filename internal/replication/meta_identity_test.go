@@ -1,0 +1,154 @@
+package replication_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// listMetasLeaderFirst returns the members of meta, beginning with the leader.
+func (c *cluster) listMetasLeaderFirst() []*machine {
+	index := slices.Index(c.metas, c.findLeaderMachine(0))
+	return slices.Concat(c.metas[index:], c.metas[:index])
+}
+
+// requireMetaNeeds checks that meta stays without a leader, and names one of absent as the remedy.
+func (c *cluster) requireMetaNeeds(absent ...*machine) {
+	time.Sleep(20 * time.Second)
+	require.Nil(c.t, findLeader(c.metas, 0))
+	var addresses []string
+	for _, member := range absent {
+		addresses = append(addresses, member.address)
+	}
+	slices.Sort(addresses)
+	survey, err := c.network.NewEndpoint(c.t.Context(), "admin").NewCoordinator().SurveyMeta(c.t.Context(), c.metaAddresses)
+	require.NoError(c.t, err)
+	require.ErrorContains(c.t, survey.CheckAvailability(), fmt.Sprint("it needs 1 more of the members ", addresses))
+}
+
+func TestMetaResumesWhenOneOfThreeKilledMembersReturns(t *testing.T) {
+	for name, firstKilledIndex := range map[string]int{"leader returns": 0, "leader survives": 1} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, func(t *testing.T, c *cluster) {
+				killed := c.listMetasLeaderFirst()[firstKilledIndex:][:3]
+				c.kill(killed...)
+				for range 2 {
+					time.Sleep(3 * time.Second)
+					c.start(killed[0])
+					assert.Less(t, c.waitUntil(func() error { return c.write(1) }), 4*time.Second)
+					c.kill(killed[0])
+				}
+				c.start(c.metas...)
+			})
+		})
+	}
+}
+
+func TestMetaResumesWhenFourMembersRestartAfterTheVotersShrank(t *testing.T) {
+	runScenario(t, 3, func(_ *testing.T, c *cluster) {
+		c.stopMetaZone()
+		c.writeValues(1, 3)
+		c.kill(c.metas...)
+		c.start(c.metas[:4]...)
+		c.writeValues(1, 1)
+		c.start(c.metas...)
+	})
+}
+
+// The surviving leader cannot tell this from the case in which nothing was committed without it.
+func TestSurvivingMetaLeaderDoesNotResumeWithARolledBackMember(t *testing.T) {
+	for name, stop := range map[string]func(*cluster, ...*machine){"kill": (*cluster).kill, "power loss": (*cluster).crash} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, func(_ *testing.T, c *cluster) {
+				members := c.listMetasLeaderFirst()
+				c.isolate(members[0], true, true)
+				c.isolate(members[1], true, true)
+				backup := members[2].disk.copyAfterPowerLoss(c.random)
+				c.writeValues(1, 1)
+				stop(c, members[2:]...)
+				c.network.Heal()
+				members[2].disk = backup
+				c.start(members[2])
+				c.requireMetaNeeds(members[3:]...)
+				c.start(c.metas...)
+			})
+		})
+	}
+}
+
+func TestThreeMetaVotersCommitOnlyOnAllThatAnswer(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		const syncDelay = 150 * time.Millisecond
+		c.stopMetaZone()
+		for _, voter := range c.metas[2:] {
+			voter.disk.syncDelay.Store(int64(syncDelay))
+			assert.GreaterOrEqual(t, c.waitUntil(func() error { return c.write(1) }), syncDelay, voter.address)
+			voter.disk.syncDelay.Store(0)
+			time.Sleep(time.Second)
+			assert.Less(t, c.waitUntil(func() error { return c.write(1) }), 30*time.Millisecond, "no voter defers its sync")
+		}
+		for _, voter := range c.metas[2:] {
+			c.isolate(voter, true, true)
+			assert.Less(t, c.waitUntil(func() error { return c.write(1) }), 3*time.Second, voter.address)
+			c.network.Heal()
+			time.Sleep(2 * time.Second)
+		}
+		c.start(c.metas...)
+	})
+}
+
+// TestRandomMetaFaults keeps most members of meta down or cut off, so that many of its leaders depend on a resumed identity.
+func TestRandomMetaFaults(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				c := newCluster(t, seed, 5, 3)
+				c.startClients(seed)
+				episode := newEpisode(c)
+				for range 16 {
+					episode.injectMetaFault()
+					time.Sleep(time.Duration(c.random.ExpFloat64() * float64(1500*time.Millisecond)))
+				}
+				episode.heal()
+				c.checkProgress()
+			})
+		})
+	}
+}
+
+func (e *episode) injectMetaFault() {
+	members := slices.Clone(e.metas)
+	e.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	switch e.random.IntN(7) {
+	case 0, 1:
+		e.kill(members[:3+e.random.IntN(3)]...)
+		e.start(members[2:]...)
+	case 2:
+		e.crash(members[0])
+		e.start(members[:2]...)
+	case 3:
+		e.isolate(members[0], true, e.random.IntN(2) == 0)
+	case 4, 5:
+		// The majorities before and after share one member, whose disk may be rolled back.
+		e.heal()
+		e.isolate(members[0], true, true)
+		e.isolate(members[1], true, true)
+		backup := members[2].disk.copyAfterPowerLoss(e.random)
+		time.Sleep(time.Duration(e.random.Int64N(int64(3 * time.Second))))
+		e.kill(members[2:]...)
+		if !e.hasLostDisk[false] && e.random.IntN(2) == 0 {
+			e.hasLostDisk[false] = true
+			members[2].disk = backup
+		}
+		e.network.Heal()
+		e.start(members[2])
+	default:
+		e.heal()
+	}
+}

@@ -1,0 +1,39 @@
+package replication
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
+)
+
+// Survivors is what is left of a store group.
+type Survivors struct {
+	// Replicas lists those that answer and have entries, the most up-to-date first.
+	Replicas []Response
+	// Position is the best from which the group can be re-formed. It is the required one if a replica holds that, or if only
+	// nodes that do not answer can have entries.
+	Position Position
+}
+
+// FindSurvivors inspects a group on nodes. It changes nothing.
+func (c *Coordinator) FindSurvivors(ctx context.Context, groupID uint32, required Position, nodes []Node) Survivors {
+	responses, _ := c.callAll(ctx, controlTimeout, nodes, &replicationpb.ControlRequest{GroupId: groupID, Required: required.encode()})
+	_, isHeld := ChooseSource(responses)
+	isComplete := len(responses) == len(nodes)
+	found := Survivors{
+		Replicas: slices.DeleteFunc(responses, func(response Response) bool { return response.State.GetLast().GetIndex() == 0 }),
+		Position: required,
+	}
+	slices.SortStableFunc(found.Replicas, func(a, b Response) int {
+		first, second := a.State.GetLast(), b.State.GetLast()
+		return cmp.Or(cmp.Compare(second.GetTerm(), first.GetTerm()), cmp.Compare(second.GetIndex(), first.GetIndex()))
+	})
+	if !isHeld && len(found.Replicas) > 0 {
+		found.Position = decodePosition(found.Replicas[0].State.GetLast())
+	} else if !isHeld && isComplete {
+		found.Position = Position{}
+	}
+	return found
+}

@@ -1,0 +1,51 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/store/mvcc"
+)
+
+func (s *server) registerRecoveryHandlers() {
+	transport.HandleProto(s.node, storepb.MethodInspect, s.inspectReplica)
+	transport.HandleProto(s.node, storepb.MethodRecover, s.recoverGroup)
+}
+
+func (s *server) inspectReplica(_ context.Context, request *storepb.InspectRequest) (*storepb.InspectReply, error) {
+	reply := &storepb.InspectReply{Outcome: &storepb.Outcome{Code: storepb.Code_CODE_NOT_LEADER}, Zone: s.config.Zone}
+	replica, group := s.host.GetReplica(request.GroupId), s.engine.GetGroup(request.GroupId)
+	if replica == nil || group == nil {
+		return reply, nil
+	}
+	if replica.IsLeader() {
+		reply.Outcome.Code = storepb.Code_CODE_OK
+	}
+	applied := group.GetAppliedPosition()
+	reply.Outcome.Term, reply.Outcome.Index = applied.Term, applied.Index
+	return reply, group.Inspect(request.Spans, reply)
+}
+
+// recoverGroup first resolves the transactions from before the recovery, which meta has all decided. A replica may
+// remember a commit of one that meta has lost.
+func (s *server) recoverGroup(ctx context.Context, request *storepb.RecoverRequest) (*storepb.Outcome, error) {
+	replica, group := s.host.GetReplica(request.GroupId), s.engine.GetGroup(request.GroupId)
+	if replica == nil || !replica.IsLeader() {
+		return &storepb.Outcome{Code: storepb.Code_CODE_NOT_LEADER}, nil
+	}
+	var records []*storepb.Transaction
+	_, transactions := group.ListTransactions()
+	for _, transaction := range transactions {
+		if transaction.Record.Snapshot < request.Timestamp {
+			records = append(records, transaction.Record)
+		}
+	}
+	for batch := range slices.Chunk(records, maxStatusBatch) {
+		if err := s.resolveDecided(ctx, request.GroupId, batch, false); err != nil {
+			return nil, err
+		}
+	}
+	return s.propose(ctx, request.GroupId, mvcc.CommandRecover, request)
+}

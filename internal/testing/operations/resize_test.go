@@ -1,0 +1,34 @@
+package operations
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
+	"ordex.invalid/ordex.git/internal/tools/admin"
+)
+
+func TestShrinkingRemovesGroupsAfterTheLastOldSnapshot(t *testing.T) {
+	c := startCluster(t, 6)
+	c.waitForStatus(isBalanced)
+	const query = "SELECT count(*), min(body) FROM first"
+	old := sqltest.Connect(t, c.DSNs[0])
+	old.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ")
+	expected := old.MustRun(query)
+	c.MustRun("UPDATE first SET body = 'changed'")
+
+	require.NoError(t, c.admin.Decommission(t.Context(), []uint32{4, 5, 6}, nil))
+	status := c.waitForStatus(isBalanced)
+	require.Len(t, slices.DeleteFunc(status.Groups, func(group admin.GroupStatus) bool { return !group.IsDraining || group.RangeCount > 0 }), 3)
+	require.Equal(t, expected, old.MustRun(query))
+	old.MustRun("INSERT INTO first SELECT id, 'new' FROM generate_series(301, 400) id")
+	old.MustRun("COMMIT")
+
+	status = c.waitForStatus(func(status *admin.Status) bool { return isBalanced(status) && status.GroupCount == 3 })
+	require.Equal(t, 3, status.Stores[0].ReplicaCount)
+	require.Regexp(t, "400.changed", fmt.Sprint(c.MustRun(query)))
+	c.createTable("second")
+}

@@ -1,0 +1,247 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ordex.invalid/ordex.git/internal/api/feed"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/version"
+	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/replication"
+)
+
+// metaLossDelay lets members that have just started resume by themselves.
+const metaLossDelay = 3 * time.Second
+
+// RecoveryPlan says what Recover would discard.
+type RecoveryPlan struct {
+	// Meta is nil if meta has its quorum.
+	Meta   *MetaLoss
+	Groups []GroupLoss
+	// UnreachableGroupIDs lists the groups of which no replica answers.
+	UnreachableGroupIDs []uint32
+	// IsUnfinished means that an earlier recovery has steps left.
+	IsUnfinished bool
+}
+
+// MetaLoss describes the member from which meta would continue.
+type MetaLoss struct {
+	Address string
+	// Timestamp is the last of the member, and NewestTimestamp the highest that a store has seen.
+	Timestamp, NewestTimestamp uint64
+
+	lastCommitTime int64
+	survey         replication.MetaSurvey
+}
+
+// GroupLoss describes the replica from which a group would continue.
+type GroupLoss struct {
+	*metapb.GroupLoss
+	StoreID uint32
+	// The replica has the group's writes up to ResolvedTimestamp.
+	ResolvedTimestamp uint64
+	// A restarted replica applies its log only after a commit, so with UnappliedEntryCount the other figures overstate the loss.
+	MissingEntryCount, UnappliedEntryCount uint64
+	// These are not set beside a MetaLoss.
+	TableNames                  []string
+	RangeCount, EmptyRangeCount int
+}
+
+// IsEmpty reports whether Recover would do nothing.
+func (p *RecoveryPlan) IsEmpty() bool { return p.Meta == nil && len(p.Groups) == 0 && !p.IsUnfinished }
+
+// CheckPreconditions names the processes that must start before Recover.
+func (p *RecoveryPlan) CheckPreconditions() error {
+	if p.Meta == nil {
+		return nil
+	}
+	return p.Meta.survey.CheckMajority()
+}
+
+// PlanRecovery finds the groups, and meta's, whose acknowledged entries no running replica provably holds. It changes nothing.
+func (c *Client) PlanRecovery(ctx context.Context) (*RecoveryPlan, error) {
+	for startTime := time.Now(); ; {
+		survey, err := replication.NewCoordinator(c.node).SurveyMeta(ctx, c.node.Config().MetaAddresses)
+		isLost := err == nil && survey.CheckAvailability() != nil
+		switch elapsed := time.Since(startTime); {
+		case isLost && elapsed > metaLossDelay:
+			return c.planMetaRecovery(ctx, survey)
+		case !isLost && (c.hasMetaLeader(ctx) || elapsed > metaTimeout):
+			return c.planGroupRecovery(ctx)
+		}
+		if err := wait.Sleep(ctx, pollInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (c *Client) hasMetaLeader(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, err := c.meta.GetTopology(ctx)
+	return err == nil
+}
+
+func checkRecoverable(clusterVersion version.Cluster, isStandby bool) error {
+	if clusterVersion < version.Sale {
+		return fmt.Errorf("a recovery needs cluster version %d, but the cluster has version %d", version.Sale, clusterVersion)
+	}
+	if isStandby {
+		return errors.New("the cluster is a standby; create it again from its archive")
+	}
+	return nil
+}
+
+func (c *Client) planMetaRecovery(ctx context.Context, survey replication.MetaSurvey) (*RecoveryPlan, error) {
+	survivor, err := survey.FindSurvivor()
+	if err != nil {
+		return nil, err
+	}
+	callContext, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	preview := &metapb.MemberPreview{}
+	if err := c.node.GetPeer(survivor.Address, transport.ClassControl).CallProto(callContext, metapb.MethodPreviewMember, &metapb.Empty{}, preview); err != nil {
+		return nil, fmt.Errorf("read the state of meta member %s: %w", survivor.Address, err)
+	}
+	view := feed.NewView()
+	err = view.Apply(&metapb.Update{Stores: preview.Stores, Groups: preview.Groups, Required: preview.Required})
+	if err := errors.Join(err, checkRecoverable(version.Cluster(preview.ClusterVersion), preview.IsStandby)); err != nil {
+		return nil, err
+	}
+	plan := &RecoveryPlan{Meta: &MetaLoss{Address: survivor.Address, Timestamp: preview.Timestamp, lastCommitTime: preview.LastCommitTime, survey: survey}}
+	return plan, c.inspectGroups(ctx, plan, &view, preview.Recovery)
+}
+
+func (c *Client) planGroupRecovery(ctx context.Context) (*RecoveryPlan, error) {
+	status, err := c.getClusterStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	view, err := c.getView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	plan := &RecoveryPlan{IsUnfinished: status.Recovery != nil}
+	if err := c.inspectGroups(ctx, plan, view, status.Recovery); err != nil || plan.IsEmpty() {
+		return plan, err
+	}
+	return plan, checkRecoverable(c.node.GetClusterVersion(), view.Catalog.GetSettings().IsStandby)
+}
+
+// inspectGroups adds the losses of all groups to plan, since meta can still name the leader of one that has just been lost.
+func (c *Client) inspectGroups(ctx context.Context, plan *RecoveryPlan, view *feed.View, recovery *metapb.Recovery) error {
+	var mutex sync.Mutex
+	var calls errgroup.Group
+	calls.SetLimit(max(maxParallelCalls, len(view.Topology.Stores)))
+	for _, group := range view.Topology.ListGroups() {
+		calls.Go(func() error {
+			loss := GroupLoss{GroupLoss: &metapb.GroupLoss{Required: group.GetRequiredPosition()}}
+			needed := cmp.Or(recovery.FindSurvivor(group.Id), loss.Required)
+			required := replication.Position{Term: needed.Term, Index: needed.Index}
+			var nodes []replication.Node
+			for _, storeID := range slices.Concat(group.StoreIds, group.TargetStoreIds) {
+				nodes = append(nodes, replication.Node{ID: storeID, Address: view.Topology.GetStore(storeID).Address})
+			}
+			found := replication.NewCoordinator(c.node).FindSurvivors(ctx, group.Id, required, nodes)
+			loss.Survivor = &metapb.Position{GroupId: group.Id, Term: found.Position.Term, Index: found.Position.Index}
+			var newestTimestamp uint64
+			var err error
+			if len(found.Replicas) > 0 && (found.Position != required || plan.Meta != nil) {
+				loss.StoreID, loss.MissingEntryCount = found.Replicas[0].Node.ID, max(required.Index, found.Position.Index+1)-found.Position.Index
+				newestTimestamp, err = c.inspectSurvivor(ctx, view, &loss)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if plan.Meta != nil {
+				plan.Meta.NewestTimestamp = max(plan.Meta.NewestTimestamp, newestTimestamp)
+			}
+			if len(found.Replicas) == 0 && required.Index > 0 {
+				plan.UnreachableGroupIDs = append(plan.UnreachableGroupIDs, group.Id)
+			} else if found.Position != required {
+				plan.Groups = append(plan.Groups, loss)
+			}
+			return err
+		})
+	}
+	err := calls.Wait()
+	slices.Sort(plan.UnreachableGroupIDs)
+	slices.SortFunc(plan.Groups, func(a, b GroupLoss) int { return cmp.Compare(a.Survivor.GroupId, b.Survivor.GroupId) })
+	return cmp.Or(err, context.Cause(ctx))
+}
+
+// inspectSurvivor completes loss from the replica on its store.
+func (c *Client) inspectSurvivor(ctx context.Context, view *feed.View, loss *GroupLoss) (newestTimestamp uint64, err error) {
+	request, reply := &storepb.InspectRequest{GroupId: loss.Survivor.GroupId}, &storepb.InspectReply{}
+	hasTable := map[string]bool{}
+	for current := range view.Ranges.All() {
+		if current.GroupID != request.GroupId {
+			continue
+		}
+		if name := view.Catalog.GetTable(view.Catalog.FindTableID(encoding.GetIndexID(current.Start))).GetName(); name != "" {
+			hasTable[name] = true
+			request.Spans = append(request.Spans, &storepb.Span{Start: current.Start, End: current.End})
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	if err := c.callStore(ctx, view, view.Topology.GetStore(loss.StoreID), storepb.MethodInspect, request, reply); err != nil {
+		return 0, fmt.Errorf("inspect group %d on store %d: %w", request.GroupId, loss.StoreID, err)
+	}
+	loss.ResolvedTimestamp, loss.TableNames, loss.RangeCount = reply.ResolvedTimestamp, slices.Sorted(maps.Keys(hasTable)), len(request.Spans)
+	loss.EmptyRangeCount = len(slices.DeleteFunc(reply.FirstKeys, func(key []byte) bool { return len(key) > 0 }))
+	loss.UnappliedEntryCount = loss.Survivor.Index - min(reply.Outcome.Index, loss.Survivor.Index)
+	return reply.NewestTimestamp, nil
+}
+
+// WriteText writes what the plan would lose.
+func (p *RecoveryPlan) WriteText(output io.Writer) {
+	if meta := p.Meta; meta != nil {
+		fmt.Fprintf(output, "%v.\nMeta would continue from %s, whose last timestamp is %d", meta.survey.CheckAvailability(), meta.Address, meta.Timestamp)
+		if meta.lastCommitTime != 0 {
+			fmt.Fprintf(output, " (%s)", time.UnixMicro(meta.lastCommitTime).UTC().Format(time.RFC3339))
+		}
+		fmt.Fprintf(output, ". The highest that a running store has seen is %d.\n", meta.NewestTimestamp)
+		fmt.Fprintln(output, "  Later transactions may be lost, wholly or in part, in any table.")
+		fmt.Fprintln(output, "  Later schema changes and imports are lost, and possibly all rows of the tables that they created or replaced.")
+		fmt.Fprintln(output, "  Rows with a NULL or an enum label that only such a change permitted are printed and deleted.")
+	}
+	for _, loss := range p.Groups {
+		fmt.Fprintf(output, "Group %d would continue from store %d, which has %d log entries and lacks at least %d.\n",
+			loss.Survivor.GroupId, loss.StoreID, loss.Survivor.Index, loss.MissingEntryCount)
+		fmt.Fprintf(output, "  Its part of the transactions after timestamp %d may be lost, and what was imported or moved into it since.\n", loss.ResolvedTimestamp)
+		if loss.RangeCount > 0 {
+			fmt.Fprintf(output, "  It has %d ranges of the tables %s.\n", loss.RangeCount, strings.Join(loss.TableNames, ", "))
+		}
+		if loss.UnappliedEntryCount > 0 {
+			fmt.Fprintf(output, "  The store keeps more than that: it has yet to apply %d of its entries.\n", loss.UnappliedEntryCount)
+		} else if loss.EmptyRangeCount > 0 {
+			fmt.Fprintf(output, "  %d of the ranges are empty on that store.\n", loss.EmptyRangeCount)
+		}
+	}
+	if len(p.UnreachableGroupIDs) > 0 {
+		fmt.Fprintf(output, "No replica of groups %v answers. Their tables stay unavailable until one does, or until they are dropped.\n", p.UnreachableGroupIDs)
+		if p.Meta != nil {
+			fmt.Fprintln(output, "  A store that has restarted answers only once meta has recovered.")
+		}
+	}
+	if p.IsUnfinished {
+		fmt.Fprintln(output, "An earlier recovery is unfinished.")
+	}
+	if !p.IsEmpty() {
+		fmt.Fprintln(output, "Open transactions, jobs and replication slots fail. Of rows that then share a unique key, all but one are printed and deleted.")
+	}
+}

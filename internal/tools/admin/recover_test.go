@@ -1,0 +1,202 @@
+package admin_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/tools/admin"
+	"ordex.invalid/ordex.git/internal/tools/cluster"
+)
+
+func (f *fixture) start(processes ...*cluster.Process) {
+	for _, process := range processes {
+		require.NoError(f.t, process.Start())
+	}
+}
+
+// replaceDirectory kills process, gives it the directory at path or else an empty one, and returns the new path of its own.
+func (f *fixture) replaceDirectory(process *cluster.Process, path string) string {
+	process.Kill()
+	savedPath := filepath.Join(f.t.TempDir(), "saved")
+	require.NoError(f.t, os.Rename(process.DataDirectory, savedPath))
+	if path != "" {
+		require.NoError(f.t, os.Rename(path, process.DataDirectory))
+	}
+	return savedPath
+}
+
+// executeWithRetries is for a statement that may be repeated, and that an election can fail.
+func (f *fixture) executeWithRetries(statement string) {
+	require.EventuallyWithT(f.t, func(t *assert.CollectT) {
+		_, err := f.connection.Exec(f.t.Context(), statement)
+		assert.NoError(t, err)
+	}, testTimeout, 100*time.Millisecond)
+}
+
+func (f *fixture) queryInteger(query string) (value int) {
+	require.NoError(f.t, f.connection.QueryRow(f.t.Context(), query).Scan(&value))
+	return value
+}
+
+func (f *fixture) planRecovery() *admin.RecoveryPlan {
+	plan, err := f.PlanRecovery(f.t.Context())
+	require.NoError(f.t, err)
+	plan.WriteText(f.t.Output())
+	return plan
+}
+
+func (f *fixture) runRecovery(plan *admin.RecoveryPlan) string {
+	var output strings.Builder
+	require.NoError(f.t, f.Recover(f.t.Context(), plan, &output, nil))
+	f.t.Log(output.String())
+	return output.String()
+}
+
+func (f *fixture) requireConsistent() {
+	f.waitUntil(func(status *admin.Status) bool { return status.UnderReplicatedGroupCount == 0 && status.IsBalanced })
+	report, err := f.Check(f.t.Context(), "", nil)
+	require.NoError(f.t, err)
+	require.Empty(f.t, report.Problems)
+	require.True(f.t, f.planRecovery().IsEmpty())
+}
+
+func TestRecoverContinuesFromALaggingStore(t *testing.T) {
+	f := newFixtureWith(t, cluster.Options{MetaCount: 1, Flags: map[cluster.Role][]string{cluster.RoleMeta: {"--disable-balancer"}}})
+	survivor, lost := f.cluster.Stores[0], f.cluster.Stores[1:]
+	f.execute("CREATE TABLE parts (item bigint PRIMARY KEY REFERENCES items)")
+	require.NoError(t, f.Split(t.Context(), "items", 4, nil))
+	f.requireConsistent()
+	survivor.Terminate()
+	f.executeWithRetries("UPDATE items SET owner = -1 WHERE id < 100")
+	require.NoError(t, f.Scatter(t.Context(), "items", nil))
+	lostPaths := []string{f.replaceDirectory(lost[0], ""), f.replaceDirectory(lost[1], "")}
+	f.start(f.cluster.Stores...)
+
+	var plan *admin.RecoveryPlan
+	require.Eventually(t, func() bool {
+		plan = f.planRecovery()
+		return len(plan.Groups) == 3
+	}, testTimeout, 100*time.Millisecond)
+	assert.Contains(t, plan.Groups[0].TableNames, "items")
+	require.NoError(t, f.BeginRecovery(t.Context(), plan))
+	for _, statement := range []string{"SELECT count(*) FROM items", "INSERT INTO items VALUES (-1, 0, '')"} {
+		_, err := f.connection.Exec(t.Context(), statement)
+		require.ErrorContains(t, err, "unavailable until 'ordex admin recover' has finished (SQLSTATE 55000)")
+	}
+	plan = f.planRecovery()
+	require.Equal(t, &admin.RecoveryPlan{IsUnfinished: true}, plan)
+	assert.Contains(t, f.runRecovery(plan), "ALTER TABLE public.parts VALIDATE CONSTRAINT parts_item_fkey;")
+	f.requireConsistent()
+	f.requireIntact()
+	assert.Zero(t, f.queryInteger("SELECT count(*) FROM items WHERE owner = -1"))
+
+	f.executeWithRetries("DELETE FROM items; INSERT INTO items SELECT n, 7, '' FROM generate_series(0, 3900, 100) n")
+	require.NoError(t, f.Scatter(t.Context(), "items", nil))
+	for index, store := range lost {
+		f.replaceDirectory(store, lostPaths[index])
+		f.start(store)
+		require.NoError(t, f.cluster.WaitUntilReady(t.Context(), store))
+		f.requireConsistent()
+		assert.Equal(t, 40, f.queryInteger("SELECT count(note) FROM items"))
+		assert.Equal(t, 40, f.queryInteger("SELECT count(*) FROM items WHERE owner = 7"))
+	}
+}
+
+func TestRecoverContinuesFromALaggingMetaMember(t *testing.T) {
+	f := newFixtureWith(t, cluster.Options{Flags: map[cluster.Role][]string{cluster.RoleMeta: {"--disable-balancer", "--gc-delay=1s", "--runtime-dir", t.TempDir()}}})
+	survivor, lost := f.cluster.Metas[0], f.cluster.Metas[1:]
+	f.execute("CREATE SEQUENCE numbers")
+	f.execute("CREATE TYPE mood AS ENUM ('kept')")
+	f.execute("CREATE TABLE altered (id int PRIMARY KEY, amount int NOT NULL UNIQUE, one mood, many mood[])")
+	f.waitUntil(hasFiveVoters)
+	// An erasure returns only once every member has saved the state.
+	require.NoError(t, f.Erase(t.Context(), nil))
+	survivor.Kill()
+	f.waitUntilMetaAnswers()
+	_, err := f.cluster.AddStores(t.Context(), 3)
+	require.NoError(t, err)
+	f.waitUntil(func(status *admin.Status) bool {
+		return status.GroupCount == 6 && status.UnderReplicatedGroupCount == 0
+	})
+	require.NoError(t, f.Split(t.Context(), "items", 12, nil))
+	require.NoError(t, f.Scatter(t.Context(), "items", nil))
+	f.executeWithRetries("ALTER TABLE items ADD COLUMN IF NOT EXISTS lost bigint; CREATE TABLE IF NOT EXISTS lost (id bigint PRIMARY KEY)")
+	f.executeWithRetries("INSERT INTO lost VALUES (1) ON CONFLICT DO NOTHING")
+	f.executeWithRetries("ALTER TABLE altered ADD COLUMN IF NOT EXISTS lost bigint, ALTER amount DROP NOT NULL")
+	f.executeWithRetries("ALTER TYPE mood ADD VALUE IF NOT EXISTS 'lost'")
+	f.executeWithRetries(`INSERT INTO altered VALUES (1, 1, 'kept', '{kept,NULL}', 7), (2, NULL, NULL, NULL, 7), (3, 3, 'lost', NULL, 7), (4, 4, NULL, '{lost}', 7)
+		ON CONFLICT DO NOTHING`)
+	// The second write resolves the intents of the first, so those rows survive.
+	f.executeWithRetries("UPDATE altered SET lost = 8")
+	lostValue := f.queryInteger("SELECT nextval('numbers')")
+	var lostPaths []string
+	for _, member := range lost {
+		member.Pause()
+	}
+	for _, member := range lost {
+		lostPaths = append(lostPaths, f.replaceDirectory(member, ""))
+	}
+	f.cluster.Stores[5].Kill()
+	f.start(survivor, lost[0], lost[1], f.cluster.Stores[5])
+
+	var plan *admin.RecoveryPlan
+	require.Eventually(t, func() bool {
+		plan, err = f.PlanRecovery(t.Context())
+		return err == nil && plan.CheckPreconditions() == nil
+	}, testTimeout, 100*time.Millisecond)
+	plan.WriteText(t.Output())
+	assert.Equal(t, survivor.Address, plan.Meta.Address)
+	assert.Greater(t, plan.Meta.NewestTimestamp, plan.Meta.Timestamp)
+	f.runRecovery(plan)
+	f.executeWithRetries("ALTER TABLE altered ADD COLUMN IF NOT EXISTS added bigint")
+	assert.Equal(t, 1, f.queryInteger("SELECT sum(id + coalesce(added, 0))::bigint FROM altered"))
+	assert.Equal(t, 1, f.queryInteger("SELECT count(*) FROM altered WHERE amount IN (1, 3, 4)"))
+	f.executeWithRetries("DROP TABLE IF EXISTS altered")
+	f.requireConsistent()
+	f.requireIntact()
+	assert.Equal(t, 6, f.getStatus().StoreCount)
+	assert.Greater(t, f.queryInteger("SELECT min(nextval('numbers')) FROM generate_series(1, 5000)"), lostValue)
+	f.executeWithRetries("ALTER TABLE items ADD COLUMN IF NOT EXISTS kept bigint DEFAULT 2; CREATE TABLE IF NOT EXISTS lost (id bigint PRIMARY KEY)")
+
+	for index := 2; index < len(lost); index++ {
+		require.NoError(t, os.Rename(lostPaths[index], lost[index].DataDirectory))
+		f.start(lost[index])
+	}
+	f.waitUntil(hasFiveVoters)
+	survivor.Kill()
+	lost[0].Kill()
+	f.waitUntilMetaAnswers()
+	assert.Equal(t, 0, f.queryInteger("SELECT count(*) FROM lost"))
+	assert.Equal(t, 2*rowCount, f.queryInteger("SELECT sum(kept) FROM items"))
+}
+
+func TestRecoverRepairsIndexesAndDeletesRowsWithOneUniqueKey(t *testing.T) {
+	f := newFixture(t, "--disable-balancer")
+	f.execute(`CREATE TABLE users (id numeric PRIMARY KEY, email text UNIQUE, name text);
+		CREATE INDEX users_by_name ON users (lower(name)) INCLUDE (email) WHERE name <> '';
+		CREATE INDEX users_by_word ON users USING gin (to_tsvector('simple', name));
+		INSERT INTO users VALUES (1, 'first', 'O''Neil'), (2, 'second', NULL), (3, NULL, 'Third')`)
+	before := f.readRows("users")
+	f.execute(`DELETE FROM users WHERE id = 1; UPDATE users SET email = 'changed', name = 'Second' WHERE id = 2;
+		DELETE FROM users WHERE id = 3; INSERT INTO users VALUES (4, 'first', 'Fourth')`)
+	output, err := f.RestoreRowsAndRepair(t.Context(), "users", before)
+	require.NoError(t, err)
+	assert.Contains(t, output, "Deleting a row of users that repeats a key of users_email_key: ('1', 'first', 'O''Neil')")
+	report, err := f.Check(t.Context(), "users", nil)
+	require.NoError(t, err)
+	assert.Empty(t, report.Problems)
+	assert.Equal(t, 2+3+4, f.queryInteger("SELECT sum(id) FROM users"))
+	assert.Equal(t, 2, f.queryInteger("SELECT id FROM users WHERE email = 'second'"))
+}
+
+func (f *fixture) readRows(tableName string) []admin.KeyValue {
+	rows, err := f.ReadRows(f.t.Context(), tableName)
+	require.NoError(f.t, err)
+	return rows
+}

@@ -1,0 +1,76 @@
+package importer
+
+import (
+	"cmp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
+)
+
+func TestHeadersLineEndingsAndEmptyRows(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	for name, test := range map[string]struct {
+		// content has a form feed between files.
+		definition, columns, content                 string
+		expectedRows, expectedWarning, expectedError string
+	}{
+		"layout_per_file":    {content: "city;ID;Full Name\nx,y;1;a\n\f\ufefffull_name\tcity\tid\nb;c\tz\t2\n", expectedRows: "1|a|x,y\n2|b;c|z"},
+		"missing_column":     {content: "\"full_name\";\"id\"\na;1\n", expectedRows: "1|a|none", expectedWarning: `lacks the columns ["city"]`},
+		"other_names":        {content: "id,Kunde,Ort\n1,a,x\n", expectedRows: "1|a|x", expectedWarning: "by position"},
+		"spaces":             {content: "id, full_name, city\n1, a, x\n", expectedRows: "1| a| x", expectedWarning: "spaces around"},
+		"all_quoted":         {definition: "a int, b text", content: `"a","b"` + "\n" + `"1",""`, expectedRows: "1|", expectedWarning: "--force-null"},
+		"trailing_delimiter": {content: "id,full_name,city,\n1,a,x,\n", expectedError: "header field 4 has no name"},
+		"listed_columns":     {columns: "city id", content: "Ort;Nr\nx;1\n", expectedRows: "1|NULL|x"},
+		"exact_case":         {definition: `"Code" text, code text`, content: "code,Code\na,b\n", expectedRows: "b|a"},
+		"mixed_line_endings": {content: "id,full_name,city\r\n1,\"a\r\nb\",x\n2,c,y\r\n3,d,z", expectedRows: "1|a\r\nb|x\n2|c|y\n3|d|z"},
+		"empty_rows":         {content: "\n;;\nid;full_name;city\n\n1;\"a\n\nb\";x\n;;\n ; ; \n \n2;c;y\n;;;;\n", expectedRows: "1|a\n\nb|x\n2|c|y"},
+		"row_of_nulls":       {definition: "a int, b text", content: "a,b\n\n,\n1,x\n", expectedRows: "1|x\nNULL|NULL"},
+		"nullable_column":    {definition: "a int", content: "a\n\n1\n", expectedRows: "1\nNULL"},
+		"not_null_column":    {definition: "a int NOT NULL", content: "a\n\n1\n", expectedRows: "1"},
+		"line_of_bad_row":    {content: "\nid,full_name,city\n\n,,\r\n,a,\n", expectedError: "a.csv, line 5"},
+		"carriage_return":    {definition: "a text", content: "a\nx\ry\n", expectedError: "unquoted carriage return"},
+		"unknown_name":       {content: "city,id,nam\nx,1,a\n", expectedError: `a.csv, line 1: header field 3, "nam", names none`},
+		"extra_column":       {content: "id,full_name,city,zip\n1,a,x,9\n", expectedError: `header field 4, "zip"`},
+		"repeated_name":      {content: "id,city,City\n1,x,y\n", expectedError: "the same column as field 2"},
+		"ambiguous_case":     {definition: `"Code" text, code text`, content: "CODE\na\n", expectedError: "use the exact name"},
+		"two_delimiters":     {content: "a,b;c,d;e\n1,2;3,4;5\n", expectedError: "several possible delimiters"},
+		"title_line":         {content: "Customers\nid,full_name,city\n1,a,x\n", expectedError: "remove any title"},
+		"empty_header":       {content: "\n1,a,x\n2,b,y\n", expectedError: "may be a row"},
+		"conflicting_order":  {columns: "city id", content: "id,city\n1,2\n", expectedError: "another order than --columns"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, c, "CREATE TABLE @ ("+cmp.Or(test.definition, "id int PRIMARY KEY, full_name text, city text DEFAULT 'none'")+")")
+			f.setCopyOptions("format", "csv", "header", "true")
+			f.options.Columns = strings.Fields(test.columns)
+			var err error
+			f.options.TargetColumns, err = CheckTable(t.Context(), f.options)
+			require.NoError(t, err)
+			input, err := f.scanContents(strings.Split(test.content, "\f")...)
+			if err == nil {
+				_, err = Run(t.Context(), f.options, input)
+			}
+			if test.expectedError != "" {
+				require.ErrorContains(t, err, test.expectedError)
+				return
+			}
+			require.NoError(t, err)
+			f.expect("SELECT * FROM @ ORDER BY 1", test.expectedRows)
+			require.Equal(t, test.expectedWarning == "", len(input.Warnings) == 0)
+			require.Contains(t, strings.Join(input.Warnings, ""), test.expectedWarning)
+		})
+	}
+}
+
+func TestSampleHasLayoutOfLargestFile(t *testing.T) {
+	t.Parallel()
+	f := &fixture{t: t, options: Options{TargetColumns: []string{"id", "name", "city"}}}
+	f.setCopyOptions("format", "csv", "header", "true")
+	input, err := f.scanContents("id;name\n1;a,b\n", "name,city,id\nc,x,2\nd,y,3\n")
+	require.NoError(t, err)
+	require.Equal(t, []string{"name", "city", "id"}, input.sampleLayout.columns)
+	require.ElementsMatch(t, []string{`"a,b",,1`, "c,x,2", "d,y,3"}, strings.Fields(string(input.GetSample())))
+}

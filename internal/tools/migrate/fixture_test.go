@@ -1,0 +1,163 @@
+package migrate
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
+)
+
+// fixture is a source and an empty target.
+type fixture struct {
+	t *testing.T
+	// ctx has a timeout that only turns a hang into a failure.
+	ctx            context.Context
+	options        Options
+	source, target *sqltest.Client
+}
+
+func newFixture(t *testing.T, script string) *fixture {
+	t.Parallel()
+	sourceDSN, targetDSN := clustertest.StartPostgres(t, "wal_level=logical", "fsync=off", "shared_buffers=32MB").DSN, sqltest.StartCluster(t).DSNs[0]
+	ctx, cancel := context.WithTimeout(t.Context(), 4*sqltest.Timeout)
+	t.Cleanup(cancel)
+	options := Options{SourceDSN: sourceDSN, TargetDSNs: []string{targetDSN}, ConnectionCount: 2, OnProgress: func(message string) { t.Log(message) }}
+	f := &fixture{t, ctx, options, sqltest.Connect(t, sourceDSN), sqltest.Connect(t, targetDSN)}
+	f.source.MustRun(script)
+	return f
+}
+
+func readScript(t *testing.T, name string) string {
+	script, err := os.ReadFile("testdata/" + name)
+	require.NoError(t, err)
+	return string(script)
+}
+
+// withHook returns options that call hook at the first message with prefix.
+func withHook(options Options, prefix string, hook func()) Options {
+	reportProgress, callOnce := options.OnProgress, sync.OnceFunc(hook)
+	options.OnProgress = func(message string) {
+		if reportProgress(message); strings.HasPrefix(message, prefix) {
+			callOnce()
+		}
+	}
+	return options
+}
+
+// runningStart is a call of Start in the background. Its functions return the result.
+type runningStart struct{ wait, stop func() error }
+
+// startUntil runs Start, and returns once that has reported a message with prefix.
+func (f *fixture) startUntil(options Options, prefix string) runningStart {
+	ctx, cancel := context.WithCancel(f.ctx)
+	reported, finished := make(chan struct{}), make(chan struct{})
+	markReported := sync.OnceFunc(func() { close(reported) })
+	options.OnProgress = func(message string) {
+		if f.t.Log(message); strings.HasPrefix(message, prefix) {
+			markReported()
+		}
+	}
+	var err error
+	go func() {
+		defer close(finished)
+		err = Start(ctx, options, true)
+	}()
+	waitForResult := func() error { <-finished; return err }
+	start := runningStart{waitForResult, func() error { cancel(); return waitForResult() }}
+	f.t.Cleanup(func() { _ = start.stop() })
+	select {
+	case <-reported:
+	case <-finished:
+		require.FailNow(f.t, "Start ended early", "error: %v", err)
+	}
+	return start
+}
+
+func (f *fixture) startFollowing() runningStart {
+	start := f.startUntil(f.options, "Following")
+	f.target.WaitUntil("SELECT phase FROM ordex_migration.state", phaseFollowing)
+	return start
+}
+
+func (f *fixture) listDifferences() (differences []string) {
+	results, err := Verify(f.ctx, f.options)
+	require.NoError(f.t, err)
+	require.NotEmpty(f.t, results)
+	for _, result := range results {
+		for _, difference := range result.Differences {
+			differences = append(differences, result.Name+": "+difference)
+		}
+	}
+	return differences
+}
+
+// assertEqualResults ignores the order of the rows.
+func (f *fixture) assertEqualResults(queries ...string) {
+	for _, query := range queries {
+		listLines := func(client *sqltest.Client) []string {
+			return slices.Sorted(strings.SplitSeq(client.MustRun(query), "\n"))
+		}
+		assert.Equal(f.t, listLines(f.source), listLines(f.target), query)
+	}
+}
+
+// commitProxy forwards connections to a gateway, and ends those of the next faultCount commits, alternately before and
+// after the gateway gets the COMMIT. The client cannot tell which.
+type commitProxy struct {
+	dsn        string
+	faultCount atomic.Int64
+}
+
+func startCommitProxy(t *testing.T, dsn string) *commitProxy {
+	address, err := url.Parse(dsn)
+	require.NoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	gatewayAddress := address.Host
+	address.Host = listener.Addr().String()
+	proxy := &commitProxy{dsn: address.String()}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			go proxy.forwardConnection(client, gatewayAddress)
+		}
+	}()
+	return proxy
+}
+
+func (p *commitProxy) forwardConnection(client net.Conn, gatewayAddress string) {
+	defer client.Close()
+	gateway, err := net.Dial("tcp", gatewayAddress)
+	if err != nil {
+		return
+	}
+	var replies sync.WaitGroup
+	defer gateway.Close()
+	replies.Go(func() { _, _ = io.Copy(client, gateway) })
+	for buffer := make([]byte, 64<<10); err == nil; {
+		var length int
+		length, err = client.Read(buffer)
+		if bytes.Equal(buffer[:length], []byte("Q\x00\x00\x00\x0bcommit\x00")) && p.faultCount.Load() > 0 {
+			_ = client.Close()
+			if p.faultCount.Add(-1)%2 == 0 {
+				_, _ = gateway.Write(buffer[:length])
+				replies.Wait()
+			}
+			return
+		}
+		_, _ = gateway.Write(buffer[:length])
+	}
+}

@@ -1,0 +1,164 @@
+package migrate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"ordex.invalid/ordex.git/internal/tools/sqlclient"
+)
+
+const (
+	defaultRemedy     = "Rewrite or drop it in the source."
+	applicationRemedy = "Move its logic into the application, and drop it."
+)
+
+// remedies has the advice for each kind of object that needs more than defaultRemedy.
+var remedies = map[string]string{
+	"function": applicationRemedy, "trigger": applicationRemedy, "rule": applicationRemedy, "row security of": applicationRemedy,
+	"default of":     "Let the application supply the value, or use an expression that Ordex has.",
+	"extension":      "Replace its uses, and drop it.",
+	"index":          "Replace it with an index that Ordex has, or drop it if no query needs it.",
+	"inheritance of": "Use declarative partitions, which become one table, or a view with UNION ALL.",
+	"type":           "Change its columns to a built-in type or an enum, and drop it.",
+	"role":           "Give it LOGIN and a password in Ordex before the cutover, if the application uses it.",
+	"membership of":  "Grant the privileges directly in Ordex, if the application needs them.",
+	"setting":        "Make sure that the application does not depend on it.",
+	"comment on":     "None is needed.",
+
+	"large objects of": "Move them into a bytea column or an object store.",
+}
+
+// prober learns what the target accepts by creating each object in a savepoint.
+type prober struct {
+	target *pgx.Conn
+	// publishesGenerated is set if the source can publish stored generated columns.
+	publishesGenerated bool
+	findings           []Finding
+	// err is the first error that is not a refusal. No statement runs after it.
+	err error
+}
+
+func getMessage(err error) string {
+	if cause, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
+		return cause.Message
+	}
+	return err.Error()
+}
+
+func hasCode(err error, codes ...string) bool {
+	return slices.Contains(codes, sqlclient.GetSQLState(err))
+}
+
+func isDuplicate(err error) bool {
+	return hasCode(err, pgerrcode.DuplicateTable, pgerrcode.DuplicateObject)
+}
+
+func (p *prober) addFinding(severity Severity, object, problem, remedy string) {
+	p.findings = append(p.findings, Finding{severity, object, problem, remedy})
+}
+
+func (p *prober) execute(ctx context.Context, statement string) {
+	if p.err == nil {
+		p.err = executeStatement(ctx, p.target, statement)
+	}
+}
+
+const undoProbe = "ROLLBACK TO probe"
+
+// tryStatement returns the error with which the target refuses statement.
+func (p *prober) tryStatement(ctx context.Context, statement string) (refusal error) {
+	if p.execute(ctx, "SAVEPOINT probe"); p.err != nil {
+		return p.err
+	}
+	refusal = executeStatement(ctx, p.target, statement+"; RELEASE probe")
+	if refusal != nil && (isTransient(refusal) || sqlclient.GetSQLState(refusal) == "") {
+		p.err = refusal
+	} else if refusal != nil {
+		p.execute(ctx, undoProbe+"; RELEASE probe")
+	}
+	return refusal
+}
+
+// createSchema returns objects in an order in which they can be created. It undoes those that follow the rows.
+func (p *prober) createSchema(ctx context.Context, roles, objects []*object) ([]*object, error) {
+	// Roles belong to the whole server, so most may not concern this database.
+	for _, role := range roles {
+		if refusal := p.createObject(ctx, role); refusal != nil && !role.IsExisting {
+			p.reportRefusal(SeverityNote, role, refusal)
+		}
+	}
+	lateIndex := slices.IndexFunc(objects, func(o *object) bool { return o.IsAfterRows })
+	if lateIndex < 0 {
+		lateIndex = len(objects)
+	}
+	ordered := p.createObjects(ctx, objects[:lateIndex])
+	p.execute(ctx, "SAVEPOINT before_rows")
+	ordered = append(ordered, p.createObjects(ctx, objects[lateIndex:])...)
+	p.execute(ctx, "ROLLBACK TO before_rows")
+	return ordered, p.err
+}
+
+// createObjects repeats the objects that may depend on later ones, for as long as one of them succeeds.
+func (p *prober) createObjects(ctx context.Context, pending []*object) (ordered []*object) {
+	for isLastPass := false; len(pending) > 0 && p.err == nil; {
+		var postponed []*object
+		for _, o := range pending {
+			refusal := p.createObject(ctx, o)
+			lacksDependency := hasCode(refusal, pgerrcode.UndefinedTable, pgerrcode.ObjectNotInPrerequisiteState)
+			switch {
+			case refusal == nil:
+			case o.IsExisting:
+				p.addFinding(SeverityNote, o.String(), "it exists in Ordex, and keeps its definition", "Drop it in Ordex to get the definition of the source.")
+			case lacksDependency && !isLastPass:
+				postponed = append(postponed, o)
+				continue
+			case o.Kind == "validation of" || lacksDependency && slices.Contains([]string{"owner of", "privileges of", "rows of", "comment on"}, o.Kind):
+				// The foreign key or the relation has a finding.
+			case o.Kind == "comment on":
+				p.reportRefusal(SeverityNote, o, refusal)
+			default:
+				p.reportRefusal(SeverityUnsupported, o, refusal)
+			}
+			ordered = append(ordered, o)
+		}
+		pending, isLastPass = postponed, len(postponed) == len(pending)
+	}
+	return ordered
+}
+
+// createObject runs the first statement of o that the target accepts, and returns the refusal of the exact one.
+func (p *prober) createObject(ctx context.Context, o *object) (refusal error) {
+	if o.Table != nil {
+		return p.createTable(ctx, o)
+	}
+	for _, statement := range slices.Compact(slices.Clone(o.Statements)) {
+		err := p.tryStatement(ctx, statement)
+		if err == nil {
+			o.AcceptedStatement = statement
+			return refusal
+		}
+		if o.IsExisting = isDuplicate(err); o.IsExisting {
+			return err
+		}
+		refusal = cmp.Or(refusal, err)
+	}
+	return cmp.Or(refusal, errors.New("it has no equivalent in Ordex"))
+}
+
+func (p *prober) reportRefusal(severity Severity, o *object, refusal error) {
+	outcome := " Otherwise it is omitted."
+	if o.AcceptedStatement != "" {
+		outcome = " Otherwise it becomes: " + o.AcceptedStatement
+	}
+	remedy := cmp.Or(remedies[o.Kind], defaultRemedy)
+	if hasCode(refusal, pgerrcode.UndefinedTable) {
+		remedy = "If that relation is a partition, define this on the partitioned table. If not, apply the relation's remedy."
+	}
+	p.addFinding(severity, o.String(), getMessage(refusal), remedy+outcome)
+}

@@ -1,0 +1,197 @@
+package migrate
+
+import (
+	"context"
+	_ "embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+
+	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
+)
+
+var (
+	//go:embed objects.sql
+	objectsQuery string
+	//go:embed roles.sql
+	rolesQuery string
+
+	errSchemaChanged = errors.New("the schema of the source has changed")
+)
+
+// object is something that one statement creates. Its JSON is a row of objects.sql, and is stored in the target.
+type object struct {
+	// Kind and Name, which is SQL, together describe the object.
+	Kind, Name string
+	// Statements has the exact statement, and then approximations.
+	Statements []string
+	// DropStatement is empty for an object that Cancel keeps, or that is dropped with its relation.
+	DropStatement string
+	IsAfterRows   bool
+	Table         *table
+	// AcceptedStatement is empty if the target refuses the object, or if it IsExisting there before the migration.
+	AcceptedStatement string
+	IsExisting        bool
+}
+
+func (o *object) String() string { return o.Kind + " " + o.Name }
+
+func (o *object) isInTarget() bool { return o.AcceptedStatement != "" || o.IsExisting }
+
+// table is a table of the source with all its partitions.
+type table struct {
+	// Name and PrimaryKey are SQL.
+	Name, PrimaryKey         string
+	SchemaName, RelationName string
+	SourceColumns            []sourceColumn
+	// Members has the table, and then its partitions.
+	Members []member
+	// Key names the columns that identify a row. Without them, IndexedColumn, unless empty, narrows the search for a row.
+	Key           []string
+	IndexedColumn string
+	// Columns are those whose values are copied, with Key first.
+	Columns []column
+	// SnapshotPosition is 0 until the table is imported.
+	SnapshotPosition pglogrepl.LSN
+}
+
+type sourceColumn struct {
+	Name                   string
+	Number, DimensionCount int
+	// BaseType is that of a domain, and Generation the expression of a generated column.
+	Type, BaseType, Collation, Generation string
+	IsNotNull, IsVirtual                  bool
+}
+
+// column is a column of the target.
+type column struct {
+	Name, Type          string
+	IsGeneratedInSource bool
+}
+
+type member struct {
+	OID                uint32
+	Name               string
+	IsLeaf, IsUnlogged bool
+	// Condition selects the rows of a partition. With HasCollatedBounds it selects others in the target, which compares text by bytes.
+	Condition         string
+	HasCollatedBounds bool
+	// Both change when ALTER COLUMN TYPE rewrites the rows, which the source does not publish.
+	Filenode       uint32
+	ColumnVersions string
+	// Identity is the replica identity. NeedsFullIdentity is set if that does not give the table's Key.
+	Identity          string
+	NeedsFullIdentity bool
+}
+
+func formatColumnNames(columns []column, prefix string) string {
+	names := make([]string, len(columns))
+	for index, c := range columns {
+		names[index] = prefix + quoteName(c.Name)
+	}
+	return strings.Join(names, ", ")
+}
+
+func (t *table) describeColumn(name string) string {
+	return "column " + t.Name + "." + parser.QuoteName(name)
+}
+
+// listTables returns the tables whose rows are migrated.
+func (s *session) listTables() (tables []*table) {
+	for _, o := range s.objects {
+		if o.Table != nil && o.isInTarget() && len(o.Table.Columns) > 0 {
+			tables = append(tables, o.Table)
+		}
+	}
+	return tables
+}
+
+func (s *session) listTableNames() (names []string) {
+	for _, t := range s.listTables() {
+		names = append(names, t.Name)
+	}
+	return names
+}
+
+func (s *session) listMemberNames() (names []string) {
+	for _, t := range s.listTables() {
+		for _, m := range t.Members {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
+// getFingerprint returns what must not change during a migration.
+func (o *object) getFingerprint() string {
+	parts := []any{o.Kind, o.Name, o.Statements}
+	if t := o.Table; t != nil {
+		parts = append(parts, t.PrimaryKey, t.SourceColumns)
+		for _, m := range t.Members {
+			parts = append(parts, m.OID, m.Condition)
+		}
+	}
+	fingerprint, _ := json.Marshal(parts)
+	return string(fingerprint)
+}
+
+func newSchemaChangeError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s. Undo the change, or run 'ordex migrate cancel' and start again", errSchemaChanged, fmt.Sprintf(format, arguments...))
+}
+
+// listSourceObjects locks some tables. It gives up before a deadlock with a TRUNCATE could fail the application.
+func (s *session) listSourceObjects(ctx context.Context) (objects []*object, err error) {
+	err = pgx.BeginFunc(ctx, s.source, func(pgx.Tx) (err error) {
+		if err = executeStatement(ctx, s.source, setLockTimeout); err == nil {
+			objects, err = queryValues[*object](ctx, s.source, objectsQuery)
+		}
+		return err
+	})
+	return objects, err
+}
+
+// checkSchemaUnchanged compares the catalogs, since the source publishes no schema change.
+func (s *session) checkSchemaUnchanged(ctx context.Context) error {
+	objects, err := s.listSourceObjects(ctx)
+	if err != nil && !isTransient(err) {
+		// A concurrent DROP can fail the functions that format definitions.
+		objects, err = s.listSourceObjects(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	originals, isCurrent := map[string]*object{}, map[string]bool{}
+	for _, o := range s.objects {
+		originals[o.getFingerprint()] = o
+	}
+	for _, o := range objects {
+		fingerprint := o.getFingerprint()
+		original := originals[fingerprint]
+		if original == nil {
+			return newSchemaChangeError("%s was created or altered", o)
+		}
+		isCurrent[fingerprint] = true
+		for index := 0; o.Table != nil && index < len(o.Table.Members); index++ {
+			if before, after := original.Table.Members[index], o.Table.Members[index]; before.Filenode != after.Filenode && before.ColumnVersions != after.ColumnVersions {
+				return newSchemaChangeError("a column of %s was altered, and its rows were rewritten", o)
+			}
+		}
+	}
+	for _, o := range s.objects {
+		if !isCurrent[o.getFingerprint()] {
+			return newSchemaChangeError("%s was dropped", o)
+		}
+	}
+	return nil
+}
+
+func listColumnNames(columns []column) (names []string) {
+	for _, c := range columns {
+		names = append(names, c.Name)
+	}
+	return names
+}

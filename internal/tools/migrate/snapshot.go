@@ -1,0 +1,152 @@
+package migrate
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"ordex.invalid/ordex.git/internal/tools/sqlclient"
+)
+
+const (
+	beginSnapshot = "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY"
+	// A relation is read in parts of at least minPartBytes, and in at most maxPartCount.
+	minPartBytes = 32 << 20
+	maxPartCount = 4096
+)
+
+var errRewritten = errors.New("the source has truncated or rewritten it since the snapshot")
+
+// snapshot is a pool of connections that all see the same rows.
+type snapshot struct {
+	connections chan *pgx.Conn
+	// position is set for the snapshot of a slot. It has the transactions whose commit records start before that.
+	position pglogrepl.LSN
+}
+
+// openSnapshot runs statement in the transaction of each connection.
+func (o Options) openSnapshot(ctx context.Context, dsn string, settings map[string]string, statement string) (*snapshot, error) {
+	result := &snapshot{connections: make(chan *pgx.Conn, o.getConnectionCount())}
+	for range cap(result.connections) {
+		connection, err := connect(ctx, dsn, settings)
+		if err == nil {
+			result.connections <- connection
+			err = executeStatement(ctx, connection, beginSnapshot+"; "+statement+"; SAVEPOINT unlocked")
+		}
+		if err != nil {
+			result.close(ctx)
+			return nil, err
+		}
+	}
+	return result, nil
+}
+
+func (o Options) importSnapshot(ctx context.Context, name string) (*snapshot, error) {
+	return o.openSnapshot(ctx, o.SourceDSN, sourceSettings, "SET TRANSACTION SNAPSHOT "+sqlclient.QuoteText(name)+
+		"; SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout'")
+}
+
+// createSlot returns the snapshot of a new slot, which is temporary if slotName is empty. It waits for the source's open write transactions.
+func (o Options) createSlot(ctx context.Context, slotName string) (*snapshot, error) {
+	connection, err := o.connectForReplication(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close(ctx)
+	options := pglogrepl.CreateReplicationSlotOptions{Temporary: slotName == "", SnapshotAction: "EXPORT_SNAPSHOT"}
+	if options.Temporary {
+		slotName = "ordex_snapshot_" + strings.ToLower(rand.Text())
+	}
+	slot, err := pglogrepl.CreateReplicationSlot(ctx, connection, slotName, "pgoutput", options)
+	if err != nil {
+		return nil, err
+	}
+	position, err := pglogrepl.ParseLSN(slot.ConsistentPoint)
+	if err != nil {
+		return nil, err
+	}
+	result, err := o.importSnapshot(ctx, slot.SnapshotName)
+	if err == nil {
+		result.position = position
+	}
+	return result, err
+}
+
+// close requires that no connection is in use. It accepts nil.
+func (s *snapshot) close(ctx context.Context) {
+	for s != nil && len(s.connections) > 0 {
+		_ = (<-s.connections).Close(ctx)
+	}
+}
+
+// withConnection releases the table locks of use. A TRUNCATE that waited for them would block the other connections for good.
+func (s *snapshot) withConnection(ctx context.Context, use func(*pgx.Conn) error) error {
+	connection := <-s.connections
+	defer func() { s.connections <- connection }()
+	err := use(connection)
+	return cmp.Or(err, executeStatement(ctx, connection, "ROLLBACK TO unlocked"))
+}
+
+// copyRows writes the rows of query in COPY's text format, one in each call of Write.
+func (s *snapshot) copyRows(ctx context.Context, output io.Writer, query string) (rowCount int64, err error) {
+	var tag pgconn.CommandTag
+	err = s.withConnection(ctx, func(connection *pgx.Conn) (err error) {
+		tag, err = connection.PgConn().CopyTo(ctx, output, "COPY ("+query+") TO STDOUT")
+		return err
+	})
+	return tag.RowsAffected(), err
+}
+
+// tableScan is the way to read a table of the source in parallel.
+type tableScan struct {
+	// leafQueries has a query for each partition, and partQueries one for each interval of a partition's blocks.
+	leafQueries, partQueries []string
+	// sizeBytes includes TOAST.
+	sizeBytes int64
+}
+
+func (s *snapshot) planScan(ctx context.Context, t *table) (scan tableScan, err error) {
+	for _, m := range t.Members {
+		var blockCount, sizeBytes int64
+		err := s.withConnection(ctx, func(connection *pgx.Conn) error {
+			return connection.QueryRow(ctx, "SELECT pg_relation_size($1::text) / current_setting('block_size')::int, pg_table_size($1::text)", m.Name).Scan(&blockCount, &sizeBytes)
+		})
+		if err != nil {
+			return scan, err
+		} else if blockCount == 0 {
+			continue
+		}
+		query := fmt.Sprintf("SELECT %s FROM ONLY %s", formatColumnNames(t.Columns, ""), m.Name)
+		scan.leafQueries = append(scan.leafQueries, query)
+		scan.sizeBytes += sizeBytes
+		partCount := min(sizeBytes/minPartBytes+1, maxPartCount/int64(len(t.Members))+1, blockCount)
+		for index := range partCount {
+			scan.partQueries = append(scan.partQueries,
+				fmt.Sprintf("%s WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)'", query, blockCount*index/partCount, blockCount*(index+1)/partCount))
+		}
+	}
+	return scan, nil
+}
+
+// checkScan follows the reads of t. A snapshot that precedes a TRUNCATE sees no rows, but still sees the old file in pg_class.
+func (s *snapshot) checkScan(ctx context.Context, t *table) error {
+	var oids []uint32
+	for _, m := range t.Members {
+		oids = append(oids, m.OID)
+	}
+	return s.withConnection(ctx, func(connection *pgx.Conn) error {
+		isRewritten, err := queryValue[bool](ctx, connection, "SELECT EXISTS (SELECT FROM pg_class WHERE oid = ANY ($1) AND relfilenode <> pg_relation_filenode(oid))", oids)
+		if isRewritten {
+			return errRewritten
+		}
+		return err
+	})
+}

@@ -1,0 +1,155 @@
+package migrate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+
+	"ordex.invalid/ordex.git/internal/base/wait"
+)
+
+const (
+	setLockTimeout    = "SET LOCAL lock_timeout = '200ms'"
+	releaseLocks      = "SELECT pg_advisory_unlock_all()"
+	dropSlotStatement = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1"
+	slotPositionQuery = "SELECT confirmed_flush_lsn::text FROM pg_replication_slots WHERE slot_name = $1 AND wal_status <> 'lost'"
+)
+
+// The second keys of the advisory locks in the source, which end with the connection of their holder.
+const (
+	startLock = iota
+	verifyLock
+)
+
+// startLockTimeout is how long the connection of a killed Start may outlive it, and a new Start may take to connect.
+const startLockTimeout = 30 * time.Second
+
+func (s *session) tryLock(ctx context.Context, lock int) (bool, error) {
+	return queryValue[bool](ctx, s.source, "SELECT pg_try_advisory_lock(hashtext($1), $2)", s.state.name, lock)
+}
+
+func (s *session) isLocked(ctx context.Context, lock int) (bool, error) {
+	return queryValue[bool](ctx, s.source, `SELECT EXISTS (SELECT FROM pg_locks
+		WHERE locktype = 'advisory' AND classid = hashtext($1)::oid AND objid = $2::int::oid AND objsubid = 2 AND granted)`, s.state.name, lock)
+}
+
+// acquireStartLock excludes another Start or Cancel.
+func (s *session) acquireStartLock(ctx context.Context) error {
+	startTime := time.Now()
+	return s.waitUntil(ctx, func() (string, error) {
+		if isAcquired, err := s.tryLock(ctx, startLock); isAcquired || err != nil {
+			return "", err
+		}
+		if time.Since(startTime) > startLockTimeout {
+			return "", errors.New("'ordex migrate start' is already running: stop it first")
+		}
+		return "another 'ordex migrate start' to end", nil
+	})
+}
+
+// setReplicaIdentity needs an exclusive lock. It gives up quickly and tries again, so that the application does not queue behind it.
+func (s *session) setReplicaIdentity(ctx context.Context, tableName, identity string) error {
+	return s.waitUntil(ctx, func() (string, error) {
+		err := executeStatement(ctx, s.source, fmt.Sprintf(setLockTimeout+"; ALTER TABLE %s REPLICA IDENTITY %s", tableName, identity))
+		if hasCode(err, pgerrcode.LockNotAvailable) {
+			return "a lock on table " + tableName + " in the source", wait.Sleep(ctx, time.Second)
+		}
+		return "", err
+	})
+}
+
+// createPublication sets the replica identities first, since PostgreSQL refuses updates of a published table without one.
+func (s *session) createPublication(ctx context.Context) error {
+	// A partition that is not listed would publish nothing while it is detached.
+	var names []string
+	// With publish_via_partition_root, the source would not publish the truncation of a partition.
+	options := ""
+	for _, t := range s.listTables() {
+		for _, m := range t.Members {
+			names = append(names, "ONLY "+m.Name)
+			if !m.NeedsFullIdentity {
+				continue
+			}
+			if err := s.setReplicaIdentity(ctx, m.Name, "FULL"); err != nil {
+				return err
+			}
+		}
+		if s.canPublishGenerated() && slices.ContainsFunc(t.SourceColumns, func(c sourceColumn) bool { return c.Generation != "" }) {
+			options = " WITH (publish_generated_columns = stored)"
+		}
+	}
+	return executeStatement(ctx, s.source, formatCreatePublication(s.state.name, names)+options)
+}
+
+func formatCreatePublication(name string, tables []string) string {
+	if len(tables) == 0 {
+		return "CREATE PUBLICATION " + name
+	}
+	return "CREATE PUBLICATION " + name + " FOR TABLE " + strings.Join(tables, ", ")
+}
+
+// canPublishGenerated reports whether the source can publish stored generated columns.
+func (s *session) canPublishGenerated() bool {
+	var majorVersion int
+	_, _ = fmt.Sscanf(s.source.PgConn().ParameterStatus("server_version"), "%d", &majorVersion)
+	return majorVersion >= 18
+}
+
+// releaseSlot ends the stream of an earlier attempt, or of a Start that has not yet noticed the cutover.
+func (s *session) releaseSlot(ctx context.Context) error {
+	return s.waitUntil(ctx, func() (string, error) {
+		tag, err := s.source.Exec(ctx, "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = $1 AND active", s.state.name)
+		if tag.RowsAffected() == 0 {
+			return "", err
+		}
+		return "the release of slot " + s.state.name, err
+	})
+}
+
+func (s *session) dropPublication(ctx context.Context) error {
+	if err := s.releaseSlot(ctx); err != nil {
+		return err
+	}
+	if err := executeStatement(ctx, s.source, dropSlotStatement, s.state.name); err != nil {
+		return err
+	}
+	return executeStatement(ctx, s.source, "DROP PUBLICATION IF EXISTS "+s.state.name)
+}
+
+// restoreIdentities follows dropPublication. A table keeps its full identity if another publication may need it.
+func (s *session) restoreIdentities(ctx context.Context) (err error) {
+	for _, t := range s.listTables() {
+		for _, m := range t.Members {
+			if err != nil || !m.NeedsFullIdentity {
+				continue
+			}
+			var names []string
+			names, err = queryValues[string](ctx, s.source, `SELECT oid::regclass::text FROM pg_class WHERE oid = $1 AND relreplident = 'f' AND NOT EXISTS (
+				SELECT FROM pg_publication, pg_get_publication_tables(pubname::text) WHERE relid IN ($1, $2))`, m.OID, t.Members[0].OID)
+			if len(names) > 0 {
+				err = s.setReplicaIdentity(ctx, names[0], m.Identity)
+			}
+		}
+	}
+	return err
+}
+
+// checkSlot fails if the slot cannot send all that the target lacks.
+func (s *session) checkSlot(ctx context.Context) error {
+	const advice = "so changes are lost to the migration. Run 'ordex migrate cancel' and start again"
+	confirmedPosition, err := queryValue[pglogrepl.LSN](ctx, s.source, slotPositionQuery, s.state.name)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return fmt.Errorf("slot %s of the source was dropped or has lost its WAL, %s", s.state.name, advice)
+	}
+	if confirmedPosition > s.state.appliedPosition {
+		return fmt.Errorf("slot %s is at %s, but the target at %s, %s", s.state.name, confirmedPosition, s.state.appliedPosition, advice)
+	}
+	return err
+}

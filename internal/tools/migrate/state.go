@@ -1,0 +1,142 @@
+package migrate
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+
+	"ordex.invalid/ordex.git/internal/tools/sqlclient"
+)
+
+const (
+	stateFormat = 1
+	namePrefix  = "ordex_migration_"
+
+	createStateTables = `CREATE SCHEMA ordex_migration;
+		CREATE TABLE ordex_migration.state (format int PRIMARY KEY, name text, phase text, applied_position bigint, changed_position bigint, stop_position bigint);
+		CREATE TABLE ordex_migration.objects (index int PRIMARY KEY, definition text)`
+
+	phaseCopying = "copying"
+	// In phaseAligning, the tables are at different snapshots, or their foreign keys are being validated.
+	phaseAligning  = "aligning"
+	phaseFollowing = "following"
+	phaseFinished  = "finished"
+)
+
+var (
+	errNoMigration  = errors.New("the target has no migration: run 'ordex migrate start'")
+	errStateChanged = errors.New("another command has changed the state of the migration")
+)
+
+// state is the only row of ordex_migration.state.
+type state struct {
+	// name is that of the publication and the slot in the source, and of those of the failback.
+	name, phase string
+	// The target has every transaction whose commit record starts before appliedPosition. The last batch with changes ended at changedPosition.
+	appliedPosition, changedPosition pglogrepl.LSN
+	// stopPosition, unless 0, is where Start pauses until Verify has opened its snapshots.
+	stopPosition pglogrepl.LSN
+}
+
+// insertState follows createStateTables in its transaction.
+func (s *session) insertState(ctx context.Context) error {
+	_, err := s.target.CopyFrom(ctx, pgx.Identifier{"ordex_migration", "objects"}, []string{"index", "definition"},
+		pgx.CopyFromSlice(len(s.objects), func(index int) ([]any, error) {
+			definition, err := json.Marshal(s.objects[index])
+			return []any{index, string(definition)}, err
+		}))
+	if err != nil {
+		return err
+	}
+	return executeStatement(ctx, s.target, "INSERT INTO ordex_migration.state VALUES ($1, $2, $3, 0, 0, 0)",
+		stateFormat, namePrefix+strings.ToLower(rand.Text()[:10]), phaseCopying)
+}
+
+// loadState reads the state with lockingClause. FOR UPDATE waits for a commit whose outcome is unknown.
+func (s *session) loadState(ctx context.Context, lockingClause string) error {
+	var format int
+	err := s.target.QueryRow(ctx, "SELECT * FROM ordex_migration.state "+lockingClause).Scan(&format, &s.state.name, &s.state.phase,
+		(*uint64)(&s.state.appliedPosition), (*uint64)(&s.state.changedPosition), (*uint64)(&s.state.stopPosition))
+	if code := sqlclient.GetSQLState(err); code == pgerrcode.UndefinedTable || code == pgerrcode.InvalidSchemaName {
+		return errNoMigration
+	}
+	if err == nil && format != stateFormat {
+		return fmt.Errorf("the state of the migration has format %d, expected %d", format, stateFormat)
+	}
+	return err
+}
+
+// loadMigration is loadState, and also reads the objects.
+func (s *session) loadMigration(ctx context.Context, lockingClause string) (err error) {
+	if err := s.loadState(ctx, lockingClause); err != nil {
+		return err
+	}
+	s.objects, err = queryValues[*object](ctx, s.target, "SELECT definition::json FROM ordex_migration.objects ORDER BY index")
+	return err
+}
+
+// replaceState fails with errStateChanged unless the stored state is s.state. It runs in the caller's transaction.
+func (s *session) replaceState(ctx context.Context, next state) error {
+	tag, err := s.target.Exec(ctx, `UPDATE ordex_migration.state SET phase = $1, applied_position = $2, changed_position = $3, stop_position = $4
+		WHERE format = $5 AND name = $6 AND phase = $7 AND applied_position = $8 AND stop_position = $9`,
+		next.phase, int64(next.appliedPosition), int64(next.changedPosition), int64(next.stopPosition),
+		stateFormat, s.state.name, s.state.phase, int64(s.state.appliedPosition), int64(s.state.stopPosition))
+	if err == nil && tag.RowsAffected() != 1 {
+		return errStateChanged
+	}
+	return err
+}
+
+// updateState commits the writes of change together with its changes of the state. The state's row is locked before
+// the commit is sent, so that loadState can wait for the outcome.
+func (s *session) updateState(ctx context.Context, change func(next *state) error) error {
+	next := s.state
+	err := pgx.BeginFunc(ctx, s.target, func(pgx.Tx) error {
+		if err := change(&next); err != nil {
+			return err
+		}
+		return s.replaceState(ctx, next)
+	})
+	if err == nil {
+		s.state = next
+	}
+	return err
+}
+
+// updateLockedState is updateState for the commands that run beside Start, which cannot commit meanwhile.
+func (s *session) updateLockedState(ctx context.Context, change func(next *state) error) error {
+	return s.updateState(ctx, func(next *state) error {
+		if err := s.loadState(ctx, "FOR UPDATE"); err != nil {
+			return err
+		}
+		*next = s.state
+		return change(next)
+	})
+}
+
+func (s *session) recordImport(ctx context.Context, t *table, snapshotPosition pglogrepl.LSN) error {
+	t.SnapshotPosition = snapshotPosition
+	index := slices.IndexFunc(s.objects, func(o *object) bool { return o.Table == t })
+	definition, err := json.Marshal(s.objects[index])
+	if err != nil {
+		return err
+	}
+	return s.updateState(ctx, func(*state) error {
+		return executeStatement(ctx, s.target, "UPDATE ordex_migration.objects SET definition = $1 WHERE index = $2", string(definition), index)
+	})
+}
+
+func (s *session) setPhase(ctx context.Context, phase string) error {
+	return s.updateState(ctx, func(next *state) error {
+		next.phase = phase
+		return nil
+	})
+}

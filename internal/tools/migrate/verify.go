@@ -1,0 +1,161 @@
+package migrate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// TableResult is the comparison of one table.
+type TableResult struct {
+	Name           string `json:"table"`
+	SourceRowCount int64  `json:"source_row_count"`
+	TargetRowCount int64  `json:"target_row_count"`
+	// Differences describes some of the rows that differ. It is empty if the table is equal.
+	Differences []string `json:"differences"`
+}
+
+// Verify compares all rows. While Start runs, it compares snapshots with the same transactions, so the source may be written meanwhile.
+func Verify(ctx context.Context, options Options) (results []TableResult, err error) {
+	err = options.runAttempts(ctx, maxAttemptCount, func(s *session) (err error) {
+		if err := s.loadMigration(ctx, ""); err != nil {
+			return err
+		}
+		if err := s.checkSchemaUnchanged(ctx); err != nil && s.state.phase != phaseFinished {
+			return err
+		}
+		if results == nil {
+			results = make([]TableResult, len(s.listTables()))
+		}
+		for err == nil && slices.ContainsFunc(results, func(result TableResult) bool { return result.Name == "" }) {
+			err = s.compareTables(ctx, results)
+		}
+		return err
+	})
+	return results, err
+}
+
+func (s *session) openSnapshots(ctx context.Context, c *comparer) error {
+	// The lock keeps Start paused, and excludes another Verify.
+	err := s.waitUntil(ctx, func() (string, error) {
+		if isAcquired, err := s.tryLock(ctx, verifyLock); isAcquired || err != nil {
+			return "", err
+		}
+		return "another 'ordex migrate verify' to open its snapshots", nil
+	})
+	if err != nil {
+		return err
+	}
+	isRunning, err := s.isLocked(ctx, startLock)
+	if err == nil && s.state.phase == phaseFollowing && !isRunning {
+		isRunning, err = s.waitForReconnection(ctx)
+	} else if err == nil {
+		isRunning, err = true, s.waitForStart(ctx, func() bool { return true })
+	}
+	if err != nil {
+		return err
+	}
+	if isRunning && s.state.phase == phaseFollowing {
+		c.source, err = s.pauseAtSnapshot(ctx)
+	} else {
+		c.source, err = s.openCurrentSnapshot(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	c.target, err = s.openSnapshot(ctx, s.targetDSN, targetSettings, "TABLE ordex_migration.state")
+	// This fails if the lock was lost.
+	return cmp.Or(err, executeStatement(ctx, s.source, releaseLocks))
+}
+
+// waitForReconnection reports whether Start takes its lock soon. It may have just been launched, or have lost the source in a restart.
+func (s *session) waitForReconnection(ctx context.Context) (isRunning bool, err error) {
+	deadline := time.Now().Add(2 * maxRetryDelay)
+	err = s.waitUntil(ctx, func() (string, error) {
+		if isRunning, err = s.isLocked(ctx, startLock); isRunning || time.Now().After(deadline) {
+			return "", err
+		}
+		return "'ordex migrate start' to connect", err
+	})
+	return isRunning, err
+}
+
+// pauseAtSnapshot returns a snapshot of the source once Start has applied exactly its transactions.
+func (s *session) pauseAtSnapshot(ctx context.Context) (source *snapshot, err error) {
+	err = s.updateLockedState(ctx, func(next *state) (err error) {
+		if source, err = s.createSlot(ctx, ""); err == nil {
+			next.stopPosition = source.position
+		}
+		return err
+	})
+	if err != nil {
+		return source, err
+	}
+	return source, s.waitForStart(ctx, func() bool { return s.state.appliedPosition == source.position })
+}
+
+func (s *session) openCurrentSnapshot(ctx context.Context) (*snapshot, error) {
+	s.reportProgress("'ordex migrate start' is not running, so writes that have not arrived appear as differences")
+	hasFailback, err := s.hasFailback(ctx)
+	if hasFailback {
+		err = s.waitForSubscription(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := executeStatement(ctx, s.source, beginSnapshot); err != nil {
+		return nil, err
+	}
+	name, err := queryValue[string](ctx, s.source, "SELECT pg_export_snapshot()")
+	if err != nil {
+		return nil, err
+	}
+	source, err := s.importSnapshot(ctx, name)
+	return source, cmp.Or(err, executeStatement(ctx, s.source, "COMMIT"))
+}
+
+// compareTables sets the results that are still empty, except those of the tables that need another snapshot.
+func (s *session) compareTables(ctx context.Context, results []TableResult) error {
+	c := &comparer{}
+	err := s.openSnapshots(ctx, c)
+	defer c.source.close(ctx)
+	defer c.target.close(ctx)
+	if err != nil {
+		return err
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(s.getConnectionCount())
+	for index, t := range s.listTables() {
+		if results[index].Name != "" {
+			continue
+		}
+		group.Go(func() error {
+			switch result, err := c.compareTable(groupContext, t); {
+			case errors.Is(err, errRewritten):
+				s.reportProgress("Table %s needs another snapshot: %v", t.Name, err)
+			case err != nil:
+				return fmt.Errorf("compare table %s: %w", t.Name, err)
+			default:
+				results[index] = result
+				s.reportProgress("Compared %s: %d rows", t.Name, result.SourceRowCount)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil || c.source.position != 0 || s.state.phase != phaseFollowing {
+		return err
+	}
+	// If Start has connected meanwhile, the differences may be only its lag.
+	isRunning, err := s.isLocked(ctx, startLock)
+	for index := range results {
+		if isRunning && len(results[index].Differences) > 0 {
+			results[index] = TableResult{}
+		}
+	}
+	return err
+}
