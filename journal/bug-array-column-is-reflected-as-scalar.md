@@ -1,7 +1,0 @@
-# Array column is reflected as scalar
-
-- **Found by** an independent tester (a model) of clients.
-- **Symptom:** `pg_attribute.attndims` is 0 for array columns, so `drizzle-kit pull` silently writes `text()` for a `text[]` column (PostgreSQL: `text().array()`).
-- **Cause, from reading:** internal/gateway/sql/pgcatalog/relations.go:48 has the constant `attndims int2 0`; describeAttribute in describe.go never sets it. PostgreSQL has 1 for a table column declared as an array (0 for view columns).
-- **Open:** No fix was tried. **Cost:** None.
-- **Test:** `array_column_is_reflected_as_scalar.py` in testing/knownbugs, an expected failure.

@@ -1,14 +1,0 @@
-# NOT NULL has no generated name
-
-- **Found by:** The developer of the fix for dropped constraints (a model).
-- **Symptom:** `DROP CONSTRAINT t_c_not_null` fails, and two named UNIQUE constraints on the same columns are not merged.
-- **Cause:** [An earlier fix](bug-dropped-constraint-stays-enforced.md) stored only declared names, and kept both keys for the sake of old dumps.
-- **Fix:** A new NOT NULL stores PostgreSQL's generated name, and gives it up to a constraint that takes it. An older one answers to
-  the name that it would get, except with `IF EXISTS`.
-- **Test:** `constraint_names.sql` in `sql/ddl`.
-- **Cost:** [A flag in the descriptor, and a pass over the schema's tables](bug-not-null-names-enlarge-catalog.md).
-  A dump states the name if the table or column has been renamed.
-- **Rejected:** Deriving every name: a repeated `DROP CONSTRAINT IF EXISTS t_c_not_null`, meant for a temporary CHECK, would drop the NOT NULL.
-- **Remains:** Two named keys with the same columns both exist. Merging them was [undone](bug-table-restore-refuses-earlier-foreign-key.md), since psql then lost one from a dump of d01c3c0.
-  `constraint_names_differ_from_postgres.py` in testing/knownbugs shows it.
-- **Why it stays:** A dump of d01c3c0 has the same statement and sets nothing before it, so a gateway cannot tell its load by psql from a new definition.

@@ -1,7 +1,0 @@
-# Rails schema extension is refused
-
-- **Found by** an independent tester (a model) of clients.
-- **Symptom:** `enable_extension "plpgsql"`, the first statement of the schema.rb that ActiveRecord dumps from PostgreSQL, gives 0A000, and `extension_enabled?` gives 42P01 (pg_available_extensions), not 0A000.
-- **Cause, from reading:** the list of extensions at internal/gateway/sql/ddl/database.go:39; pgcatalog knows no pg_available_extensions.
-- **Open:** No fix was tried. **Cost:** None.
-- **Test:** `rails_schema_extension_is_refused.py` in testing/knownbugs, an expected failure.

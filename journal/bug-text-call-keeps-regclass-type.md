@@ -1,7 +1,0 @@
-# Text call keeps regclass type
-
-- **Found by** an independent tester (a model) of the fix d0401a3, which caused it.
-- **Symptom:** `text(regclass_column) IN (...)` compares by object; a dump of such a view gives 0 rows in PostgreSQL.
-- **Cause, from reading:** only bindCast calls castToText (planner/identifier_names.go:61); the function form keeps the identifier type.
-- **Open:** No fix was tried. **Cost:** None.
-- **Test:** `text_call_keeps_regclass_type.py` in testing/knownbugs, an expected failure.

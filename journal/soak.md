@@ -1,103 +1,0 @@
-# Update-heavy soaks
-
-**Question.** Do old versions, logs, commit records or caches grow without bound when the live data stays the same size,
-and what stalls reads? The method and the figures are [below](#sustained-load).
-
-## Runs
-
-All have 3 stores, 200,000 orders and `--mix update`, which writes as often as it reads. The driver shared the cluster's
-cores. None had an error, a wrong answer or a lost write.
-
-| Run | Commit | Cores, reads/s, store cache | Minutes | Store RSS in MiB at minutes 10, 20, 30 | Degraded seconds | Slowest read |
-| --- | --- | --- | --: | --- | --: | --: |
-| 1 | `42eae54` | 8, 1,500, 256 MiB | 30 | 308, 340, 349 | 40 | p99.9 was about 200 ms |
-| 2 | `f9cc247` | 4, 750, 32 MiB | 30 | 152, 158, 160 | 203 | 592 ms |
-| 3 | `0b1d807` | 4, 750, 64 MiB | 30 | 210, 219, 223 | 33 | 74 ms |
-| 4 | `a553fca` | 4, 750, 64 MiB | 10 | 210 | 21 | 64 ms |
-
-Runs 2 to 4 recorded, every second, each process's metrics, each core's busy and stolen time, and the wake-up delay of a
-real-time thread on each core. Run 2 was also profiled and traced for a minute.
-
-## Memory
-
-In run 1 a store's RSS rose by 2 MiB a minute to the end, and its row cache never filled. With a cache that is full
-from the start it still rose that fast until minute 12, so the cache was not the only cause. A heap profile showed the
-other: the Raft log keeps 12 bytes in memory for each entry on disk, 12 MB of a 20 MB heap, and the log takes about that
-long to reach its retained length. From minute 15 to 30, RSS rose by 4 MiB in run 2 and 6 MiB in run 3, which is about its
-variation between minutes. A leak below 0.4 MiB a minute would need a longer run to show.
-
-## Stalls
-
-**Meta copied its event log.** In run 2 all reads stopped for 0.6 s at second 360. In that second each sampled meta member's RSS
-rose by 13 MiB or more, and the leader used five times its usual CPU. Some slice was growing, in all members at the same
-commit, and the first touch of fresh memory is slow on this virtual machine.
-
-| Change | Result |
-| --- | --- |
-| Keep the Raft log's entry locations in pages. This was the first guess, from the store's heap profile. | The slowest of a million appends fell from 13–32 ms to 0.8–1.6 ms (three alternating runs), so it stays. But meta's log is too short for that to be the cause, and run 3 still stalled for 70 to 74 ms at seconds 285, 359 and 451. |
-| Keep the log of events for the gateways in 128 KiB segments | Those seconds are a factor of 1.25 apart, as `append` grows, and this was the one 16 MiB buffer. In run 4 the slowest reads within a second of them took 26, 41 and 10 ms. |
-
-Run 1 had the same buffer, which may explain its 200 ms; it has no per-second record to show that.
-
-**The rest is competition for the cores.** Ten processes share four. A trace of a store showed goroutines waiting to run,
-and none that waited 12 ms for one of the store's locks or for the disk on the read path.
-
-| Seconds with | Degraded in run 2 | Run 3 | Run 4 |
-| --- | --: | --: | --: |
-| The cores under 55% busy | 24 of 1,148 | 13 of 1,450 | 4 of 431 |
-| 55% to 70% busy | 72 of 377 | 9 of 268 | 8 of 108 |
-| At least 70% busy | 72 of 195 | 7 of 50 | 7 of 48 |
-| At least 3% stolen by the host | 35 of 79 | 4 of 31 | 2 of 12 |
-
-Most busy seconds are compactions, which double or triple the stores' CPU use. The three stores get the same writes, so they
-compact at about the same time, and a hedged read finds no idle core. A small cache means small memtables: in run 2
-compactions were 30% of the busiest store's CPU. Stores on separate machines do not share cores in this way.
-
-Writes in run 3 took up to 0.95 s, and in run 4 up to 0.13 s. In four seconds of run 3 the mean `fsync` of every meta
-member took 9 ms or more instead of 1 ms. Other programs shared the disk; the cause was not isolated further.
-
-## Faults under steady load
-
-A 5-minute run at 8,000 reads/s with a killed and a paused store once had 38 degraded seconds, on a machine that also ran a
-benchmark. At `fde6128`, on 4 reserved cores at 4,000 reads/s, it had 6 and no dropped request.
-
-| Second | Event | Degraded seconds |
-| --- | --- | --- |
-| 60 | SIGKILL of a store | 0 |
-| 90 | Its restart | 1: it gets reads while its caches are empty |
-| 180 | SIGSTOP of another | 0 |
-| 210 | SIGCONT | 1: reads wait while it catches up |
-| 195, 198, 206, 226 | Other programs took up to one of the cores | 4 |
-
-## Disk use before segment files
-
-Three stores with `--cache-size 64MiB` ran `ordex workload run --mix update --rate 500` for 20 minutes. Their data stayed between 31 and
-62 MB without a trend, and RSS rose to 200 MB.
-
-## Sustained load
-
-This was measured before segment files. The cluster (3 stores, 5 meta members, 1 gateway) and the driver shared 4 cores of a busy AMD EPYC virtual machine, with
-200,000 orders. Each ran once, with no error, no wrong answer and no lost write.
-
-```sh
-ordex local --data-dir DIR --cores 4 --store-flag=--cache-size=64MiB --gateway-flag=--hot-cache-mib=16
-ordex workload run --dsn URL --mix update --rate 750 --connections 32 --write-connections 64 --duration 30m
-```
-
-That is 750 reads and 750 write transactions a second. Sizes are the minute's largest in each role, in MiB, and
-latencies the medians of its per-second read percentiles.
-
-| Minute | RSS: meta | store | gateway | Disk: meta | store | p50 ms | p99 ms |
-| --: | --: | --: | --: | --: | --: | --: | --: |
-| 5 | 88 | 196 | 109 | 17 | 149 | 3.7 | 11.8 |
-| 10 | 96 | 210 | 98 | 33 | 189 | 3.3 | 10.2 |
-| 15 | 94 | 217 | 108 | 33 | 180 | 3.3 | 10.2 |
-| 20 | 93 | 219 | 98 | 33 | 162 | 3.3 | 9.2 |
-| 25 | 93 | 219 | 96 | 33 | 156 | 3.2 | 7.8 |
-| 30 | 94 | 223 | 97 | 33 | 160 | 3.5 | 11.3 |
-
-Memory and disk use level off once the caches are full and the logs have their retained length. 33 of the 1,800 seconds
-were degraded, mostly while compactions or other programs competed for the cores; the slowest read took 74 ms.
-
-Five minutes of `--mix peak --rate 4000 --connections 128` with the default caches had no degraded second when a store was
-killed or paused, one each when it came back 30 s later, and four while other programs used the cores.
