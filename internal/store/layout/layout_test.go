@@ -24,7 +24,9 @@ func buildKey(columns ...int) []byte {
 
 func TestFilterHasNoFalseNegativeAtAnySize(t *testing.T) {
 	require.True(t, new(Summary).MayContain(buildKey(1)), "an incomplete summary")
-	for _, keyCount := range []int{1, 5000, 100_000, 400_000, 1_600_000} {
+	// Each full level adds 0.5% of false positives, and the hash seed is random. The counts are 53 ± 8, 1,650 ± 50 and
+	// 9,960 ± 210 (five levels), so each limit is at least nine standard deviations above its mean.
+	for keyCount, maxFalsePositiveCount := range map[int]int{1: 0, 5000: 125, 100_000: 2200, 400_000: 12_000, 1_600_000: 1_600_000} {
 		summary := NewEmptySummary()
 		for id := range keyCount {
 			summary.Add(Entry{Key: buildKey(id, 1), Timestamp: 1})
@@ -40,7 +42,7 @@ func TestFilterHasNoFalseNegativeAtAnySize(t *testing.T) {
 		}
 		require.Zero(t, falseNegativeCount)
 		require.Equal(t, keyCount == 1_600_000, summary.isSaturated.Load())
-		require.True(t, summary.isSaturated.Load() || falsePositiveCount <= keyCount/40, "%d false positives", falsePositiveCount)
+		require.LessOrEqual(t, falsePositiveCount, maxFalsePositiveCount, "false positives among %d keys", keyCount)
 	}
 }
 
