@@ -78,7 +78,7 @@ Six alternating quiet pairs at 15,000 reads/s, before these changes. CPU µs per
 | | Gateway | Stores | Meta |
 | --- | --- | --- | --- |
 | 923b2079 | 208, 206, 242, 154, 180, 177 | 104, 111, 115, 88, 98, 97 | 16, 15, 18, 14, 15, 15 |
-| 4e9eeb6f | 189, 255, 225, 168, 186, 202 | 123, 125, 141, 112, 130, 124 | 24, 25, 26, 22, 23, 24 |
+| Version 4 | 189, 255, 225, 168, 186, 202 | 123, 125, 141, 112, 130, 124 | 24, 25, 26, 22, 23, 24 |
 
 The suspects were admission and table locks in the gateway. Neither is among the largest differences of the profiles, and the gateway's figure follows its processors: 159, 177 and 206 µs on 3, 4 and 6.
 The cause is the 5% of writes:

@@ -71,10 +71,10 @@ Unpaced writes take CPU from reads, so a gateway with more than eight reads per 
 
 ## Result
 
-923b2079 and 353ef76f ran alternately, so the difference includes all other changes between them. pgbench had one core and the servers five, for 2 s per cell,
+923b2079 and a build with this change ran alternately, so the difference includes all other changes between them. pgbench had one core and the servers five, for 2 s per cell,
 right after the load. **The virtual machine's host was contended**, most of all in the first pair. Transactions per second, all runs:
 
-| Load | Clients | 923b2079 | 353ef76f | pg3 |
+| Load | Clients | 923b2079 | With this change | pg3 |
 | --- | --: | --- | --- | --- |
 | Checkout, p50 in ms | 1 | 16.9, 14.9, 10.9 | 4.0, 4.0, 3.8 | 2.8, 2.0, 2.3 |
 | Checkout | 16 | 213, 329, 317 | 1,817, 1,243, 1,669 | 2,516, 4,539, 4,046 |
@@ -93,7 +93,7 @@ right after the load. **The virtual machine's host was contended**, most of all 
 | Pipelined checkout on 32 cores (`ordex bench writes`, 1.5 s) | 512 | | 5,861, 8,845, 10,498 | 5,292, 9,716, 11,623 |
 | Insert, likewise | 512 | | 19,628, 32,115, 30,265 | 14,725, 24,309, 26,131 |
 
-| `peak` on 12 cores, CPU µs per read | 923b2079 | 353ef76f |
+| `peak` on 12 cores, CPU µs per read | 923b2079 | With this change |
 | --- | --- | --- |
 | 15,000 reads a second | 301, 221, 241 | 404, 312, 290 |
 | 6,000, stores with `--gomaxprocs 1` | 371, 409, 380 | 512, 342, 344 |

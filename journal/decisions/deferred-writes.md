@@ -24,10 +24,10 @@ The final code was timed only as a whole.
 
 ## Result
 
-pgbench on six quiet cores of an AMD EPYC virtual machine, one of them for pgbench. 923b2079 and 52c57bce ran alternately, three times each, for 2 s per cell,
+pgbench on six quiet cores of an AMD EPYC virtual machine, one of them for pgbench. 923b2079 and the first build with deferred writes ran alternately, three times each, for 2 s per cell,
 starting right after the load, whose merges still ran. Both had the write dispatcher. Transactions per second, all runs:
 
-| Script | Clients | 923b2079 | 52c57bce | pg3 |
+| Script | Clients | 923b2079 | First build | pg3 |
 | --- | --: | --- | --- | --- |
 | Checkout | 1 | 98, 79, 88 | 149, 173, 173 | 446–571 |
 | | 16 | 321, 328, 332 | 1,338, 1,303, 1,387 | 3,734–4,984 |
@@ -40,10 +40,10 @@ starting right after the load, whose merges still ran. Both had the write dispat
 | Autocommit insert | 128 | 15,179, 15,209, 12,777 | 11,518, 12,858, 10,857 | |
 
 Inserts had become slower. A profile put only 6% of the leader's CPU in the lock table and the decisions, so the suspect was the timer of decisions,
-2 ms instead of 250. It is now 10 ms for transactions that took no lock before their commit. That was not timed alone: the next run, of 9eb31ddd,
+2 ms instead of 250. It is now 10 ms for transactions that took no lock before their commit. That was not timed alone: the next run, of a second build,
 also lacks the write dispatcher. It waited 35 s after the load, and took 3 s per cell. Medians of three, with the range:
 
-| Script | Clients | 923b2079 | 9eb31ddd | Server CPU, µs |
+| Script | Clients | 923b2079 | Second build | Server CPU, µs |
 | --- | --: | --- | --- | --- |
 | Checkout | 1 | 103 (94–108) | 205 (205–258) | 9,969 to 6,411 |
 | | 16 | 304 (299–326) | 1,742 (1,537–1,762) | 2,884 to 1,794 |

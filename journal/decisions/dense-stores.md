@@ -20,7 +20,7 @@ The guess that the device limits a restart was wrong here: it takes 12 to 13 CPU
 
 ## On an idle machine
 
-Commit ec258e42 restarted 30 GB of complete files on 32 idle cores in 355, 373 and 379 ms, each the mean of three restarts. It had 186, 182 and 183 MB resident and 7,367 descriptors,
+A later build restarted 30 GB of complete files on 32 idle cores in 355, 373 and 379 ms, each the mean of three restarts. It had 186, 182 and 183 MB resident and 7,367 descriptors,
 and used 1.2, 1.4 and 1.35% of a core when idle. The machine had 128 GiB and its page cache was not dropped, so this times the restart of a process, not of a machine.
 
 ## Not built

@@ -111,4 +111,4 @@ row cache, on four cores of a machine at four times its cores' load, in alternat
 
 On a quiet machine with files on tmpfs, eight cores then served 5.2, 4.5 and 1.4 times the keys of one (`BenchmarkDeviceScaling`). The third run stayed at two queues. The likely cause is that their collectors were below 80% busy,
 since other goroutines submit and poll for them. Requests that wait for admission now also add a queue. A request also takes its buffers in batches, where each key took the shared pool's lock four times.
-With both, at commit b46daf6a, eight cores served 1,421, 1,604 and 1,435 thousand keys a second, and one core 279, 278 and 261 thousand: ratios of 5.1, 5.8 and 5.5.
+With both, eight cores served 1,421, 1,604 and 1,435 thousand keys a second, and one core 279, 278 and 261 thousand: ratios of 5.1, 5.8 and 5.5.

@@ -38,11 +38,11 @@ The host was contended in the first.
 | --- | --- | --- |
 | 923b2079 | 29, 86, 76 | |
 | pg3 | 297, 298, 376 | 148, 230, 329 |
-| 9df40ddb without escrow | 177, 185, 243 | 133, 179, 206 |
+| Version 4 without escrow | 177, 185, 243 | 133, 179, 206 |
 | With escrow | 3,458, 3,629, 4,617 | 2,279, 5,700, 5,719 |
 | With escrow, 2 ms between zones | | 2,700, 3,127, 2,956 |
 
-The first version (8c340e91) reached 2,900 to 3,300 on 31 cores. It held the lock table's mutex for about 175 µs per checkout, in passes over the row's hundreds of locks and updates.
+The first version reached 2,900 to 3,300 on 31 cores. It held the lock table's mutex for about 175 µs per checkout, in passes over the row's hundreds of locks and updates.
 A cached summary of the outcomes and a filter by lock mode removed most passes. Their gain alone was not measured: the commit path changed in between.
 
 ## Failures

@@ -29,7 +29,7 @@ The rejected options were not built, so their reasons are arguments.
 
 That cluster was at its limit near the 10,000 that were offered. The load without a slot ran first, on empty tables, so the runs do not separate the cost of the capture from that of larger tables.
 
-With six stores, three gateways and split tables, commit ec258e42 holds the offered rate. In the first run the virtual CPUs waited 43 s for the host, and at most 3.2 s in the others.
+With six stores, three gateways and split tables, a later build holds the offered rate. In the first run the virtual CPUs waited 43 s for the host, and at most 3.2 s in the others.
 
 | Load, three runs | Checkouts a second | Their p50, ms | Their p99, ms | Lag p99, ms |
 | --- | --- | --- | --- | --- |

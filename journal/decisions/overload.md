@@ -43,7 +43,7 @@ Retries go last because of arithmetic, not a measurement: from disk, 5,000 retri
 
 ### Targets
 
-41b74dbd had a target of 3 ms, a page was late after 4 ms, and writes had 20% of the slots and could borrow. On a quiet machine, with servers on
+An earlier build had a target of 3 ms, a page was late after 4 ms, and writes had 20% of the slots and could borrow. On a quiet machine, with servers on
 4 cores and overloads of 12 s, it missed the goal for cached data. Each figure is from a new cluster with its own search for the peak rate.
 
 | Goodput, % of that at the peak rate | Cached | From disk |
@@ -78,7 +78,7 @@ That rate leaves no capacity for the backlog, and the gateway cannot tell it fro
 
 ### Results
 
-[The manual](../../docs/performance.md#overload) has the figures of 4097f1aa and their method. 923b2079 ran at the same time on four other cores, with cached data and overloads of 15 s.
+[The manual](../../docs/performance.md#overload) has the method. 923b2079 ran at the same time on four other cores, with cached data and overloads of 15 s.
 Its search found a peak rate of only 5,900 reads/s, so it was offered 24,000 where the new version was offered 36,000.
 
 | 923b2079 | Goodput | Refusals afterwards |

@@ -184,6 +184,6 @@ Each series below has three runs, alternating with 0.3, on a host of its own. Th
 
 | Code | Rate within 20 ms: new | 0.3 | CPU µs there: new | 0.3 |
 | --- | --- | --- | --- | --- |
-| Without the partition of caches (4e9eeb6f) | 4,290 (3,930–4,440) | 2,240 (1,910–2,290) | 532 (509–581) | 797 (794–914) |
+| Without the partition of caches | 4,290 (3,930–4,440) | 2,240 (1,910–2,290) | 532 (509–581) | 797 (794–914) |
 | With it | 3,610 (1,230–4,230) | 2,380 (2,290–2,540) | 705 (517–1,080) | 719 (687–781) |
 | With it and the shorter interval | 5,480 (4,410–6,830) | 1,940 (1,590–2,330) | 571 (471–652) | 903 (745–1,163) |

@@ -62,7 +62,7 @@ took 63, 63 and 69 µs, and the five on one took 40 to 58, at about the same rat
 
 ## On 32 cores
 
-At commit 09fb7dc1, `ordex bench unique-key --orders 20000` and `pages --orders 200000` ran side by side on 16 cores each, with `--server-cores 12 --repeats 1 --duration 2s --max-cache-warmup 5s`.
+With these changes, `ordex bench unique-key --orders 20000` and `pages --orders 200000` ran side by side on 16 cores each, with `--server-cores 12 --repeats 1 --duration 2s --max-cache-warmup 5s`.
 
 | Three runs | Ordex | PostgreSQL 18 | Ratio | Goal |
 | --- | --- | --- | --- | --: |
@@ -72,7 +72,7 @@ At commit 09fb7dc1, `ordex bench unique-key --orders 20000` and `pages --orders 
 | Thousand queries/s | 43.7, 34.1, 48.6 | 77.3, 78.0, 86.3 | 0.57, 0.44, 0.56 | 1 |
 | `newest` at saturation, CPU µs | 92.2, 84.1, 81.7 | 147, 144, 133 | 0.63, 0.59, 0.62 | |
 
-All three goals are missed. The unique key's CPU ratio is better than at b2106be5, and the ratios of `newest` are worse. The shop was smaller, and the virtual CPUs waited 110, 84 and 25 s
+All three goals are missed. The unique key's CPU ratio is better than in [the earlier runs](../measurements/cached-cost.md#a-development-build-of-version-4), and the ratios of `newest` are worse. The shop was smaller, and the virtual CPUs waited 110, 84 and 25 s
 for the host, so these runs attribute neither difference to the code.
 
 ## Remaining designs

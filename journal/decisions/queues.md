@@ -22,8 +22,8 @@ Three server cores of a machine with a load average of 100 to 170, in alternatin
 
 | 128 workers | Claims per second | CPU µs per claim |
 | --- | --- | --- |
-| a4f15b2e | 616, 505, 201 | 3,450, 4,440, 8,696 |
-| 771b04be | 1,992, 2,074, 1,629 | 1,073, 1,057, 1,085 |
+| Before | 616, 505, 201 | 3,450, 4,440, 8,696 |
+| After | 1,992, 2,074, 1,629 | 1,073, 1,057, 1,085 |
 | PostgreSQL with two standbys | 2,642, 2,354, 1,479 | 893, 1,007, 1,120 |
 
 Sharing the calls then cut the meta leader's CPU from 96–126 to 67–69 µs. Throughput stayed within the noise: 1,568, 1,826 and 2,445 before, 1,762, 1,992 and 1,951 after, and 1,964, 2,552 and 2,726 for PostgreSQL.

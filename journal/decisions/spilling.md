@@ -39,7 +39,7 @@ scan, the aggregation and the output in one goroutine. Merge joins stay there to
 
 ## Measurements
 
-Commit 3e17bcf1a, by the methods of [docs/performance.md](../../docs/performance.md#reports-and-exports). It includes other changes to the lookup and the stores,
+A development build of version 4, by the methods of [docs/performance.md](../../docs/performance.md#reports-and-exports). It includes other changes to the lookup and the stores,
 and the gain of each change by itself was not measured.
 
 The export from disk gave 314,000, 236,000 and 285,000 rows/s, and 923b2079 gave 226,000, 177,000 and 179,000 in turn. That is 1.6 times, where 4 was the target.

@@ -58,17 +58,17 @@ One that is read by points does not gain: 190, 197 and 285 against 225, 198 and 
 Two clusters of 39 stores served `peak` at 450 reads/s at the same time. The CPU of all processes, relative to 923b2079, was 1.08, 1.18, 1.21, 1.19 and 1.19 with only the change to pings.
 With all changes it was 1.17, 1.06, 1.10 and 1.11, on a far busier machine. So the regression remains.
 
-On 32 idle cores, b46daf6a takes 14% more CPU than 923b2079 with 300 stores, and 17% more with 75 ([method](../../docs/performance.md#many-stores)).
+On 32 idle cores, a development build of version 4 takes 14% more CPU than 923b2079 with 300 stores, and 17% more with 75 ([method](../../docs/performance.md#many-stores)).
 The builds alternated. Semicolons separate three clusters with two runs each; the last two columns give each pair in ascending order.
 
 | Stores | Commit | CPU µs per read | p99 ms of `newest` | `history` | `seller_page` |
 | --- | --- | --- | --- | --- | --- |
 | 300 | 923b2079 | 1,708, 1,650; 1,784, 1,671; 1,601, 1,600 | 24.5, 26.1; 25.6, 25.1; 23.6, 24.8 | 33, 35; 33, 34; 32, 33 | 43, 51; 37, 48; 37, 44 |
-| | b46daf6a | 2,081, 2,133; 1,917, 1,824; 1,874, 1,866 | 39.7, 13.9; 13.8, 13.8; 13.8, 29.4 | 23, 62; 22, 22; 22, 43 | 37, 61; 36, 39; 39, 49 |
+| | Version 4 | 2,081, 2,133; 1,917, 1,824; 1,874, 1,866 | 39.7, 13.9; 13.8, 13.8; 13.8, 29.4 | 23, 62; 22, 22; 22, 43 | 37, 61; 36, 39; 39, 49 |
 | 75 | 923b2079 | 661, 676; 634, 665; 618, 626 | 21.7, 20.1; 13.5, 16.9; 17.8, 16.1 | 29, 30; 19, 24; 23, 25 | 35, 37; 28, 32; 28, 28 |
-| | b46daf6a | 729, 765; 750, 759; 735, 763 | 25.5, 15.8; 22.3, 25.3; 21.5, 17.5 | 23, 39; 34, 36; 25, 33 | 31, 37; 38, 44; 33, 41 |
+| | Version 4 | 729, 765; 750, 759; 735, 763 | 25.5, 15.8; 22.3, 25.3; 21.5, 17.5 | 23, 39; 34, 36; 25, 33 | 31, 37; 38, 44; 33, 41 |
 
-The virtual CPUs waited 34, 7 and 2 s for the host under 923b2079, and 30, 3 and 17 s under b46daf6a.
+The virtual CPUs waited 34, 7 and 2 s for the host under 923b2079, and 30, 3 and 17 s under version 4.
 
 ## What failed
 

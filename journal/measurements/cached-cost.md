@@ -137,7 +137,7 @@ withheld 2 to 4 cores, and every package is compiled a second time, so no profil
 197, 188 and 156 µs per read against the release's 201, 202 and 201, of which the stores took 48, 42 and 39 against 38, 39 and 40. Searching the delta is about 7 µs of that,
 for one item per read. Most such items presumably reach a store because they have just changed, so the cache was again not built.
 
-## At b2106be5
+## A development build of version 4
 
 These three runs shared the machine with those of [the scale model](scale-model.md). The warm-up of 3 s left the gateway's cache partly cold for the unique key.
 

@@ -10,8 +10,8 @@ Each run has 30 s of load with kills, pauses, partitions, lost disks or range mo
 
 | Runs | Result |
 | --- | --- |
-| 50 at `f9f0ade5`: 190,644 transactions, 1,109 faults and admin commands, 1,780 moves | No violation, and no cycle at `SERIALIZABLE` |
-| 50 at `87f1fbd0`: 189,558 transactions | 47 passed, and two could not create their schema within `--max-snapshot-age`. One reported the stale read below. |
+| 50 of one build: 190,644 transactions, 1,109 faults and admin commands, 1,780 moves | No violation, and no cycle at `SERIALIZABLE` |
+| 50 of another build: 189,558 transactions | 47 passed, and two could not create their schema within `--max-snapshot-age`. One reported the stale read below. |
 | 6 at `REPEATABLE READ` | 35 to 103 cycles each, 18 to 61 of them through an absent row |
 | Folds out of commit order, and admission without waiting, planted | Each reported by its only run |
 

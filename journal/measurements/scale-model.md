@@ -4,10 +4,10 @@
 ordex bench scale-model --queries '100|uniform' --server-cores 8 --connections 16 --repeats 1 --duration 1500ms --warmup 300ms --max-cache-warmup 7s [--binary OTHER]
 ```
 
-923b2079 and b2106be5 ran alternately on a 32-core AMD EPYC virtual machine. A cached benchmark used 20 other cores, and the same disk for its load.
+923b2079 and a development build of version 4 ran alternately on a 32-core AMD EPYC virtual machine. A cached benchmark used 20 other cores, and the same disk for its load.
 The partition of caches was enabled. Each cell has all three runs, in order.
 
-| Shop | Measure | b2106be5 | 923b2079 |
+| Shop | Measure | Version 4 | 923b2079 |
 | --- | --- | --- | --- |
 | 100 orders per customer | `peak`: goodput at the highest rate within the limits, reads/s | 3,070, 3,560, 4,350 | 1,700, 1,910, 1,890 |
 | | Goodput per core there | 1,100, 1,110, 1,550 | 886, 1,070, 1,120 |

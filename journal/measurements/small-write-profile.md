@@ -51,16 +51,16 @@ The two kept changes save about 3.5% of the stores' CPU, or 1.4% of a checkout's
 
 ## Against 923b2079 on idle cores
 
-The servers had five cores, and pgbench with 128 clients a sixth. Commit 09fb7dc1 has both changes; their own gain was not measured here. No transaction failed.
+The servers had five cores, and pgbench with 128 clients a sixth. The build of version 4 has both changes; their own gain was not measured here. No transaction failed.
 
 | Alternating runs of 8 s | Commit | Per second | p99 ms | CPU µs | Of that, stores |
 | --- | --- | --- | --- | --- | --- |
 | Autocommit update | 923b2079 | 9,092, 9,727, 9,368 | 41, 38, 35 | 306, 261, 282 | 167, 138, 147 |
-| | 09fb7dc1 | 10,784, 10,532, 12,078 | 33, 30, 28 | 313, 307, 265 | 149, 147, 127 |
+| | Version 4 | 10,784, 10,532, 12,078 | 33, 30, 28 | 313, 307, 265 | 149, 147, 127 |
 | Checkout | 923b2079 | 1,634, 1,696, 1,578 | 409, 503, 466 | 1,861, 1,723, 1,868 | 938, 913, 965 |
-| | 09fb7dc1 | 3,201, 3,243, 3,450 | 76, 76, 70 | 1,265, 1,126, 1,048 | 638, 591, 561 |
+| | Version 4 | 3,201, 3,243, 3,450 | 76, 76, 70 | 1,265, 1,126, 1,048 | 638, 591, 561 |
 
-Commit da22bda5 reached 5,040 checkouts a second for 720 µs in runs of 2 to 3 s. These runs were longer and followed the updates. Whether that or the code explains the difference is not established.
+An earlier build of version 4 reached 5,040 checkouts a second for 720 µs in runs of 2 to 3 s. These runs were longer and followed the updates. Whether that or the code explains the difference is not established.
 
 ## Remaining designs
 

@@ -104,7 +104,7 @@ killed or paused, one each when it came back 30 s later, and four while other pr
 
 ## An hour of `sale`
 
-The command and the main figures are in [Performance](../../docs/performance.md#an-hour-of-sale). The servers were those of `20b03e2e`. The rate is half of the 2,400 reads/s
+The command and the main figures are in [Performance](../../docs/performance.md#an-hour-of-sale). The servers were a development build of version 4. The rate is half of the 2,400 reads/s
 that a search found within the limits on the busy machine. A second search found 870; the run at half of that was stopped after three minutes as too light.
 
 | What rose | Cause | End |
