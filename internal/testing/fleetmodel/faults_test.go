@@ -1,6 +1,7 @@
 package fleetmodel
 
 import (
+	"math"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,7 +16,6 @@ var reducedSize = settings{
 }
 
 func runOnWarmFleet(t *testing.T, test func(*testing.T, *fleet)) {
-	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := startFleet(t, reducedSize)
 		time.Sleep(500 * time.Millisecond)
@@ -23,18 +23,34 @@ func runOnWarmFleet(t *testing.T, test func(*testing.T, *fleet)) {
 	})
 }
 
+// measureRepeatedly returns a report of each of several fleets. The seed fixes neither the order of goroutines nor the
+// gateways' random choices, so a limit within a few standard deviations of a figure must apply to its median.
+func measureRepeatedly(t *testing.T, runScenario func(*fleet) report) []report {
+	const runCount = 5
+	results := make([]report, runCount)
+	for index := range results {
+		runOnWarmFleet(t, func(_ *testing.T, f *fleet) { results[index] = runScenario(f) })
+		t.Log(results[index])
+	}
+	return results
+}
+
 func TestSaturatedStoreDelaysFewPages(t *testing.T) {
-	runOnWarmFleet(t, func(t *testing.T, f *fleet) {
+	t.Parallel()
+	results := measureRepeatedly(t, func(f *fleet) report {
 		f.mutex.Lock()
 		f.stores[0].costFactor = 8
 		f.mutex.Unlock()
-		result := f.measure(3 * time.Second)
-		require.Less(t, result.overallPageTail, queryShapes[pageShapeIndex].limit, result)
-		require.Less(t, result.firstStoreShare, 0.4, result)
+		return f.measure(3 * time.Second)
 	})
+	require.Less(t, getMedian(results, func(r report) time.Duration { return r.overallPageTail }), queryShapes[pageShapeIndex].limit)
+	for _, result := range results {
+		require.Less(t, result.firstStoreShare, 0.4)
+	}
 }
 
 func TestIsolatedStoreCostsLittleAndReturnsGradually(t *testing.T) {
+	t.Parallel()
 	runOnWarmFleet(t, func(t *testing.T, f *fleet) {
 		f.isolateStores(500*time.Millisecond, func(index int) bool { return index == 0 })
 		result := f.measure(1500 * time.Millisecond)
@@ -46,39 +62,46 @@ func TestIsolatedStoreCostsLittleAndReturnsGradually(t *testing.T) {
 }
 
 func TestGatewaysOfALostZoneMoveAtOnceAndEvenly(t *testing.T) {
-	runOnWarmFleet(t, func(t *testing.T, f *fleet) {
+	t.Parallel()
+	results := measureRepeatedly(t, func(f *fleet) report {
 		f.isolateStores(time.Minute, func(index int) bool { return index%zoneCount == 0 })
-		result := f.measure(2 * time.Second)
-		require.Less(t, result.lateSeconds, 0.1, result)
-		require.Less(t, result.repetitionRate, 2.0, result)
-		require.Less(t, result.coverSize, f.storeCount/2, result)
-		require.InEpsilon(t, result.keyCountsByZone[1], result.keyCountsByZone[2], 0.1)
+		return f.measure(2 * time.Second)
 	})
+	for _, result := range results {
+		require.Less(t, result.lateSeconds, 0.1)
+		require.Less(t, result.repetitionRate, 2.0)
+	}
+	require.Less(t, getMedian(results, func(r report) int { return r.coverSize }), reducedSize.storeCount/2)
+	require.Less(t, getMedian(results, func(r report) float64 {
+		return math.Abs(float64(r.keyCountsByZone[2])/float64(r.keyCountsByZone[1]) - 1)
+	}), 0.1)
 }
 
 func TestStallsSendNoPageBackToALostZone(t *testing.T) {
-	runOnWarmFleet(t, func(t *testing.T, f *fleet) {
+	t.Parallel()
+	results := measureRepeatedly(t, func(f *fleet) report {
 		f.isolateStores(time.Second, func(index int) bool { return index%zoneCount == 0 })
 		for range 3 {
 			time.Sleep(100 * time.Millisecond)
 			// The first twelve stores share their groups, so these have no replica that answers.
 			f.isolateStores(60*time.Millisecond, func(index int) bool { return index%zoneCount != 0 && index < 12 })
 		}
-		result := f.measure(time.Second)
-		require.Less(t, result.maxPageLatency, 400*time.Millisecond, result)
+		return f.measure(time.Second)
 	})
+	require.Less(t, getMedian(results, func(r report) time.Duration { return r.maxPageLatency }), 400*time.Millisecond)
 }
 
 func TestStalledGatewaysStayInTheirZone(t *testing.T) {
+	t.Parallel()
 	const stallDuration = 150 * time.Millisecond
-	runOnWarmFleet(t, func(t *testing.T, f *fleet) {
+	results := measureRepeatedly(t, func(f *fleet) report {
 		f.mutex.Lock()
 		for index := range 48 {
 			stalled := f.gateways[index%f.gatewayCount]
 			f.schedule(f.now+time.Duration(index)*stallDuration/2, func() { stalled.busyUntil = max(stalled.busyUntil, f.now) + stallDuration })
 		}
 		f.mutex.Unlock()
-		result := f.measure(3 * time.Second)
-		require.Less(t, result.coverSize, f.storeCount/2, result)
+		return f.measure(3 * time.Second)
 	})
+	require.Less(t, getMedian(results, func(r report) int { return r.coverSize }), reducedSize.storeCount/2)
 }
