@@ -92,7 +92,8 @@ func plantBugs(t *testing.T) *clustertest.Overlay {
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	const maxSeedCount = 60
+	// A seed does not fix the order of goroutines, and only about one in ten shows the rarest bug.
+	const maxSeedCount = 150
 	// Even without the flag, each patch must still apply.
 	overlay := plantBugs(t)
 	if !*runsPlantedBugs {
