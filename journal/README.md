@@ -155,3 +155,4 @@ Start with [the executor](decisions/executor.md), [snapshots](decisions/snapshot
 - [Rehearsing the sale on machines](measurements/sale-rehearsal.md)
 - [The scale model where a row cache helps less](measurements/scale-model.md)
 - [Where the CPU of a small write goes](measurements/small-write-profile.md)
+- [Version 4 on one idle machine](measurements/version-4.md)
