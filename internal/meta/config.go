@@ -31,7 +31,8 @@ type Config struct {
 	GCDelay time.Duration
 	// MaxSnapshotAge is the age at which a pin no longer holds the GC watermark back.
 	MaxSnapshotAge time.Duration
-	// HistoryRetention is how far back reads of the past can begin, if that exceeds GCDelay.
+	// HistoryRetention is how far back reads of the past can begin, if that exceeds GCDelay. It is 0 by default because
+	// stores keep every version for that long; set it to read rows after a mistaken write (journal/decisions/record-watermark.md).
 	HistoryRetention time.Duration
 	// RepairDelay is how long a store may be silent before its replicas are replaced.
 	RepairDelay time.Duration

@@ -10,7 +10,8 @@ import (
 
 // BalancerConfig holds the settings of automatic range placement. Zero values select the defaults.
 type BalancerConfig struct {
-	// Disabled leaves splits, merges and moves to the operator.
+	// Disabled leaves splits, merges and moves to the operator. It is off because data and load then stay on the groups
+	// that have them; set it for a test or a measurement that needs a fixed placement (journal/decisions/range-placement.md).
 	Disabled      bool
 	MaxRangeBytes uint64
 	// HotLoad is the load, in keys read a second, below which a group is never relieved.
