@@ -152,6 +152,7 @@ Start with [the executor](decisions/executor.md), [snapshots](decisions/snapshot
 - [Update-heavy soaks](measurements/soak.md)
 - [Independent check of the promises](measurements/independent-check.md)
 - [Independent check of escrow and SERIALIZABLE](measurements/escrow-and-serializable-check.md)
+- [Independent check of version 4](measurements/version-4-check.md)
 - [Rehearsing the sale on machines](measurements/sale-rehearsal.md)
 - [The scale model where a row cache helps less](measurements/scale-model.md)
 - [Where the CPU of a small write goes](measurements/small-write-profile.md)
