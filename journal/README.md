@@ -75,6 +75,7 @@ Start with [the executor](decisions/executor.md), [snapshots](decisions/snapshot
 - [Bulk jobs: build each segment once, outside the log](decisions/bulk-import.md)
 - [Bulk loading](decisions/bulk-load.md)
 - [Dense stores](decisions/dense-stores.md)
+- [Deferring compactions across a restart](decisions/compactions-after-restart.md)
 
 ### Transactions
 
@@ -126,6 +127,11 @@ Start with [the executor](decisions/executor.md), [snapshots](decisions/snapshot
 - [Migrations, windows, recursion and JSON](decisions/frameworks.md)
 - [SQL for migrations and archiving](decisions/application-sql.md)
 - [Text search and GIN](decisions/text-search.md)
+
+### Monitoring
+
+- [Alerts from the view of meta's leader](decisions/alerts.md)
+- [Counting the use of tables and indexes](decisions/usage-counters.md)
 
 ### Testing
 
