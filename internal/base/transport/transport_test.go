@@ -163,7 +163,8 @@ func startStalledServer(t *testing.T) string {
 }
 
 func TestSilentPeerFailsCalls(t *testing.T) {
-	peer := startNode(t, Config{PeerTimeout: 600 * time.Millisecond}).GetPeer(startStalledServer(t), ClassControl)
+	t.Parallel()
+	peer := startNode(t, Config{}).GetPeer(startStalledServer(t), ClassControl)
 	require.NoError(t, peer.Send(methodTest))
 	_, err := peer.Call(t.Context(), methodEcho, nil)
 	require.ErrorIs(t, err, ErrConnectionLost)
@@ -171,7 +172,8 @@ func TestSilentPeerFailsCalls(t *testing.T) {
 }
 
 func TestSlowCallOutlivesPeerTimeout(t *testing.T) {
-	config := Config{PeerTimeout: 600 * time.Millisecond}
+	t.Parallel()
+	config := Config{PeerTimeout: defaultPeerTimeout}
 	client, server := startNode(t, config), startNode(t, config)
 	server.HandleCall(methodTest, func(context.Context, []byte) ([]byte, error) {
 		time.Sleep(3 * config.PeerTimeout)

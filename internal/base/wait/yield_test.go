@@ -3,6 +3,7 @@ package wait
 import (
 	"os"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -24,13 +25,15 @@ func TestYieldRunsGoroutineWithReadyDescriptor(t *testing.T) {
 		}
 	}()
 	const messageCount = 100
-	yieldCount := 0
+	yieldCounts := make([]int, messageCount)
 	for index := range int64(messageCount) {
 		_, err := writer.Write([]byte{0})
 		require.NoError(t, err)
-		for ; readCount.Load() == index; yieldCount++ {
+		for ; readCount.Load() == index; yieldCounts[index]++ {
 			YieldToNetwork()
 		}
 	}
-	require.Less(t, yieldCount, 10*messageCount, "runtime.Gosched needs thousands of calls for each message")
+	// The median ignores a message whose event another thread has polled before the kernel descheduled that thread.
+	slices.Sort(yieldCounts)
+	require.Less(t, yieldCounts[messageCount/2], 10, "runtime.Gosched needs thousands of calls for each message")
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -90,9 +91,12 @@ func TestSpansOfEitherDirectionAreRefreshed(t *testing.T) {
 		f.readItems(header, span)
 		options.getText = func(id int) string { return getShortText(id + 1) }
 		f.replaceFiles(options, true)
-		getHitCount := trackMetric(t, "row_cache_hits_total", "")
+		expectedHitCount := getMetric(t, "row_cache_hits_total", "") + 1
 		f.readItems(header, span)
-		require.Equal(t, 1, getHitCount(), "isReverse=%v", isReverse)
+		// An executor publishes its counts after the reply has left.
+		require.Eventually(t, func() bool {
+			return getMetric(t, "row_cache_hits_total", "") == expectedHitCount
+		}, time.Minute, time.Millisecond, "isReverse=%v", isReverse)
 	}
 }
 
