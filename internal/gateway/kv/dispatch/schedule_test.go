@@ -27,6 +27,8 @@ type simulatedLink struct {
 	meanServiceTime time.Duration
 	idleTime        monotonic.Instant
 	writeCount      int
+	// jitter, unless nil, adds under a microsecond to each reply. The scheduler would decide the order of simultaneous events.
+	jitter *rand.Rand
 	// batches is indexed by the number that each request holds.
 	batches []*sync.WaitGroup
 }
@@ -72,6 +74,9 @@ func (s *simulatedLink) simulateExchange(connection *StoreConnection, answered [
 	if firstID > 0 {
 		delay += s.serviceTime
 	}
+	if s.jitter != nil {
+		delay += time.Duration(1 + s.jitter.IntN(999))
+	}
 	s.meanServiceTime += (delay - s.roundTrip - s.meanServiceTime) / time.Duration(latencySmoothing*len(s.connections))
 	time.AfterFunc(delay, func() {
 		connection.mutex.Lock()
@@ -102,7 +107,10 @@ func (s *simulatedLink) performBatch(batchNumber uint16, connectionIndexes []int
 	s.pacer.beginWait()
 	defer s.pacer.endWait()
 	replies.Wait()
-	return time.Since(startTime)
+	latency := time.Since(startTime)
+	// The batches that one reply completes continue in a fixed order.
+	time.Sleep(time.Duration(1 + batchNumber%1000))
+	return latency
 }
 
 // runPages sends 3,000 pages in one second, each a batch of 1 request and then one of 40, and checks
@@ -111,6 +119,7 @@ func (s *simulatedLink) runPages(t *testing.T, maxNarrowLatency, maxWideLatency 
 	const pageCount = 3000
 	var pages sync.WaitGroup
 	random := rand.New(rand.NewPCG(1, 1))
+	s.jitter = rand.New(rand.NewPCG(2, 1))
 	for page := range uint16(pageCount) {
 		time.Sleep(time.Duration(random.ExpFloat64() * float64(time.Second) / pageCount))
 		connectionIndexes := random.Perm(len(s.connections))
@@ -133,7 +142,7 @@ func TestWriteRateFollowsTheLink(t *testing.T) {
 		"fast, so the CPU is the limit": {microsecond, 100 * microsecond, 3 * millisecond, 9 * millisecond},
 		"long, which is not queueing":   {microsecond, 20 * millisecond, 23 * millisecond, 29 * millisecond},
 		"16,000 writes a second":        {60 * microsecond, millisecond, 7 * millisecond, 16 * millisecond},
-		"6,700 writes a second":         {150 * microsecond, millisecond, 38 * millisecond, 40 * millisecond},
+		"6,700 writes a second":         {150 * microsecond, millisecond, 35 * millisecond, 40 * millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
