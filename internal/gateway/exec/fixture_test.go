@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -147,6 +148,23 @@ func formatRow(row []types.Datum) string {
 	return text.String()
 }
 
+// fixedWaits overwrites the times that a query has measured after each wait. Its requests would otherwise depend
+// on the speed of the machine.
+type fixedWaits struct {
+	query *Query
+	// isCPUBound makes the waits take none of the query's time, instead of all of it.
+	isCPUBound bool
+}
+
+func (*fixedWaits) BeginWait() {}
+
+func (w *fixedWaits) EndWait() {
+	w.query.firstWaitStart, w.query.waitTime, w.query.longestWait = 0, 1000*time.Hour, 100*time.Microsecond
+	if w.isCPUBound {
+		w.query.waitTime = 0
+	}
+}
+
 // runProgram returns at most maxRows rows. It checks that replies stayed within the budget, and that
 // closing the query released every batch and every byte (I16).
 func runProgram(ctx context.Context, t testing.TB, program *Program, s *fakeStorage, options Options, maxRows int) (rows []string, err error) {
@@ -160,8 +178,12 @@ func runProgram(ctx context.Context, t testing.TB, program *Program, s *fakeStor
 	}
 	options.TempDirectory, options.TempFileLimitBytes = &spill.Directory{Path: os.TempDir(), LimitBytes: 4 << 30}, -1
 	reservedBytes := options.Pool.GetReservedBytes()
+	if options.WaitObserver == nil {
+		options.WaitObserver = &fixedWaits{}
+	}
 	query, err := program.start(ctx, options, s)
 	require.NoError(t, err)
+	options.WaitObserver.(*fixedWaits).query = query
 	for len(rows) != maxRows {
 		var row []types.Datum
 		row, err = query.Next(ctx)

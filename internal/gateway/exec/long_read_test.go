@@ -90,15 +90,16 @@ func TestRangesAreSpreadOverReplicasAfterAShortReply(t *testing.T) {
 func TestAdjacentKeysAreReadAsOneSpan(t *testing.T) {
 	t.Parallel()
 	s := newLongStorage(2)
-	for variant := range 8 {
+	for variant := range 12 {
 		b := &planBuilder{t: t}
 		scan, parents := b.newTableScan(idColumn)
 		join, children := b.newLookup(secondaryLayout, parents[0], 1, idColumn)
 		fetch, ranks := b.newLookup(primaryLayout, children[0], 1, rankColumn)
 		scan.Reverse, join.Reverse = variant&1 != 0, variant&2 != 0
 		fetch.MustExist = true
-		s.splitProbability, s.itemCount = float64(variant/4)*1e-3, 0
-		rows, err := runProgram(t.Context(), t, b.compile([]plan.Step{scan, join, fetch}, children[0], ranks[0]), s, Options{}, allRows)
+		s.splitProbability, s.itemCount = float64(variant/4%2)*1e-3, 0
+		waits := &fixedWaits{isCPUBound: variant >= 8}
+		rows, err := runProgram(t.Context(), t, b.compile([]plan.Step{scan, join, fetch}, children[0], ranks[0]), s, Options{WaitObserver: waits}, allRows)
 		require.NoError(t, err)
 		var expected []string
 		for index := range longRowCount / 3 {

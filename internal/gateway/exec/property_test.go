@@ -224,6 +224,7 @@ func checkRandomPlan(t *testing.T, seed uint64, variation *rand.Rand, outcomes m
 		}
 		// Range boundaries come from the attempt, so that a seed's other draws stay the same.
 		s.rangeEntryCount = attempt % 2 * (1 + int(seed)%3)
+		options.WaitObserver = &fixedWaits{isCPUBound: seed%2 == 1}
 		switch attempt {
 		case 4:
 			require.True(t, options.Pool.TryReserve(PriorityShortStatement, 1<<29))
