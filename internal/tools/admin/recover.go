@@ -24,6 +24,10 @@ import (
 // reopeningTimeout is how long a recovery waits for the next closed group.
 const reopeningTimeout = time.Minute
 
+// livenessTimeout is how long it waits for a closed group without a live store. A store that has just restarted answers
+// the survey before meta lists it as live.
+const livenessTimeout = 15 * time.Second
+
 // Recover carries out plan, and writes each change of a table to output. See docs/internals/recovery.md.
 func (c *Client) Recover(ctx context.Context, plan *RecoveryPlan, output io.Writer, progress Progress) error {
 	if err := c.beginRecovery(ctx, plan); err != nil {
@@ -82,7 +86,7 @@ func (c *Client) recoverMeta(ctx context.Context, confirmed *RecoveryPlan) (plan
 	return plan, nil
 }
 
-// waitForReopening returns the status once no closed group has a live store, or none has been reopened for reopeningTimeout.
+// waitForReopening returns the status once no group is closed, or none has been reopened for reopeningTimeout or livenessTimeout.
 func (c *Client) waitForReopening(ctx context.Context, progress Progress) (*metapb.ClusterStatus, error) {
 	totalCount, lastCount := 0, 0
 	for progressTime := time.Now(); ; {
@@ -92,7 +96,8 @@ func (c *Client) waitForReopening(ctx context.Context, progress Progress) (*meta
 			totalCount, lastCount, progressTime = max(totalCount, closedCount), closedCount, time.Now()
 			progress.report("re-forming groups", totalCount-closedCount, totalCount)
 		}
-		if err == nil && closedCount == 0 || time.Since(progressTime) > reopeningTimeout {
+		isFinal := len(status.GetRecovery().GetSurvivors()) == 0 || closedCount == 0 && time.Since(progressTime) > livenessTimeout
+		if err == nil && isFinal || time.Since(progressTime) > reopeningTimeout {
 			return status, err
 		}
 		if err := wait.Sleep(ctx, 4*pollInterval); err != nil {
