@@ -74,5 +74,10 @@ Beside `peak` on machines, the export ran at 20,000 to 33,000 rows/s, against ab
 its read-ahead. The whole query's waits now count too, once it has run for 16 of its longest. On 24 idle stores with 20 ms of added delay, one run each gave 29,000 rows/s before, 169,000 now, and 174,000 without any workers.
 The effect on one machine was not measured.
 
-It is not solved: an export without key order waited 47% of its time, started workers, and fell to 70,000 rows/s. Workers should stop when they mostly wait. With a budget of 128 MB, the old rule gave
+That did not suffice: an export without key order waited 47% of its time, started workers, and fell to 70,000 rows/s. Workers should stop when they mostly wait. With a budget of 128 MB, the old rule gave
 164,000 rows/s beside `peak`, and 378,000 without key order.
+
+In a later rehearsal the export ran at 63,000 rows/s, and a profile showed its workers using 0.14 cores together. Workers start when the query computes for 40% of its time, so they now stop
+when all of them together compute for less. In the executor's test storage, with round trips of 25 ms, free CPU, the default budget and six workers forced to start, 1.2 million rows took
+74,000, 75,000 and 74,000 rows per simulated second before, and 444,000, 462,000 and 444,000 now. Judging after 16 morsels per worker instead of 4 gave 190,000, and no workers 774,000.
+It was not measured on machines, and stopped workers do not start again.

@@ -23,15 +23,18 @@ const (
 	maxSerialWaitShare = 0.6
 	// The share means nothing before the query has run for minObservedWaitCount times its longest wait.
 	minObservedWaitCount = 16
+	// Workers are judged after minObservedMorselCount morsels each.
+	minObservedMorselCount = 4
 )
 
 // morsel is a sequence of input rows that one worker runs through a section.
 type morsel struct {
 	input    packedRows
 	rowCount int
-	// output is closed after err is set.
-	output chan packedRows
-	err    error
+	// output is closed after err and the worker's times are set.
+	output                chan packedRows
+	err                   error
+	computeTime, waitTime time.Duration
 	// emittedCount is the number of its output rows that the section has emitted.
 	emittedCount int
 }
@@ -176,7 +179,12 @@ func (p *parallelEnd) next(isRequired bool) (event, error) {
 func (p *parallelEnd) nextFromWorkers(isRequired bool) (event, error) {
 	q := p.query
 	for len(p.chunk) == 0 {
-		p.sendMorsels(isRequired)
+		if !p.workers.isLatencyBound() {
+			p.sendMorsels(isRequired)
+		} else if len(p.morsels) == 0 {
+			p.returnToLocalStages()
+			return eventPending, nil
+		}
 		switch {
 		case len(p.morsels) == 0 && p.input.isEnded:
 			return eventQueryEnd, p.input.err
@@ -204,6 +212,7 @@ func (p *parallelEnd) nextFromWorkers(isRequired bool) (event, error) {
 		switch {
 		case isOpen:
 		case first.err == nil:
+			p.workers.recordMorsel(first)
 			p.morsels = slices.Delete(p.morsels, 0, 1)
 		case isResourceExhausted(first.err):
 			p.returnToLocalStages()

@@ -4,9 +4,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
 )
@@ -70,5 +73,41 @@ func TestLookupThatCombinesEntriesGetsNoWorkers(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, expectedCount, d.storage.workerCount)
 		}
+	}
+}
+
+// Computing takes no time in a bubble, so any latency makes the workers latency-bound.
+func TestLatencyBoundWorkersStop(t *testing.T) {
+	const rowCount = 8000
+	for _, latency := range []time.Duration{0, 25 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newDoubleRead(t, rowCount, getSmallPayload)
+			d.fetch.MustExist = false
+			program := d.compile([]plan.Step{d.scan, d.fetch}, d.payload)
+			expected, err := d.run(program, Options{})
+			require.NoError(t, err)
+			require.Len(t, expected, rowCount)
+
+			d.storage.hasFixedLatency, d.storage.waitDuration = true, latency
+			options := Options{Context: &expr.Context{}, Pool: NewMemoryPool(1 << 30), BudgetBytes: 16 << 20, MaxBatchRows: 50, Workers: NewWorkerPool(2)}
+			query, err := program.start(t.Context(), options, d.storage)
+			require.NoError(t, err)
+			defer query.Close()
+			section := query.parallelEnds[0]
+			for _, expectedRow := range expected {
+				row, err := query.Next(t.Context())
+				require.NoError(t, err)
+				require.Equal(t, expectedRow, formatRow(row))
+				if section.workers != nil && section.workers.finishedCount >= 2*minObservedMorselCount {
+					// MaxBatchRows has started the workers and kept their morsels small, but exempts them.
+					query.options.MaxBatchRows = 0
+				}
+			}
+			require.Zero(t, query.options.MaxBatchRows)
+			require.Equal(t, latency > 0, section.workers == nil)
+			row, err := query.Next(t.Context())
+			require.NoError(t, err)
+			require.Nil(t, row)
+		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"ordex.invalid/ordex.git/internal/api/readwire"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
@@ -30,7 +31,9 @@ type fakeStorage struct {
 	stalledBatch int
 	// hasFixedLatency makes each wait complete all batches in flight.
 	hasFixedLatency bool
-	inFlight        []*fakeBatch
+	// waitDuration is the time that each wait takes.
+	waitDuration time.Duration
+	inFlight     []*fakeBatch
 	// openCount and openBytes describe the batches that have not been released.
 	openCount, openBytes, peakOpenBytes                         int
 	batchCount, waitCount, keysRead                             int
@@ -51,6 +54,7 @@ func (s *fakeStorage) Wait(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
+	time.Sleep(s.waitDuration)
 	s.waitCount++
 	s.peakInFlightCount = max(s.peakInFlightCount, len(s.inFlight))
 	if len(s.inFlight) == 0 {
@@ -225,7 +229,10 @@ func (s *fakeStorage) CountStores() int { return 4 }
 func (s *fakeStorage) IsShareable() bool { return true }
 
 func (s *fakeStorage) clone() storage {
-	return &fakeStorage{entries: s.entries, random: rand.New(rand.NewPCG(1, 0)), splitProbability: s.splitProbability, failingBatch: s.failingBatch}
+	return &fakeStorage{
+		entries: s.entries, random: rand.New(rand.NewPCG(1, 0)), splitProbability: s.splitProbability, failingBatch: s.failingBatch,
+		hasFixedLatency: s.hasFixedLatency, waitDuration: s.waitDuration,
+	}
 }
 
 func (s *fakeStorage) End() {

@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	"golang.org/x/sync/semaphore"
@@ -44,6 +45,22 @@ type workerGroup struct {
 	totalBytes, chunkBytes int
 	// morselRowCount is the number of input rows whose output a morsel is expected to hold.
 	morselRowCount atomic.Int64
+	// computeTime and waitTime sum those of finishedCount morsels. They belong to the owner's goroutine.
+	computeTime, waitTime time.Duration
+	finishedCount         int
+}
+
+func (g *workerGroup) recordMorsel(m *morsel) {
+	g.computeTime += m.computeTime
+	g.waitTime += m.waitTime
+	g.finishedCount++
+}
+
+// isLatencyBound reports whether all workers together compute for a smaller share of the time than the query did before it
+// started them. Its own stages then do better, since they read further ahead. Workers that MaxBatchRows has forced are exempt.
+func (g *workerGroup) isLatencyBound() bool {
+	return g.finishedCount >= minObservedMorselCount*len(g.queries) && g.owner.options.MaxBatchRows == 0 &&
+		float64(len(g.queries))*float64(g.computeTime) < (1-maxSerialWaitShare)*float64(g.computeTime+g.waitTime)
 }
 
 // listHashTables returns the tables that stages probe, by their stages. A table that no operator has needed yet is nil.
@@ -196,7 +213,8 @@ func (g *workerGroup) runMorsel(worker *Query, m *morsel) (err error) {
 	defer worker.pipeline.close()
 	var chunk packedRows
 	var scratch []byte
-	outputBytes := 0
+	var blockedTime time.Duration
+	outputBytes, startTime, startWaitTime := 0, time.Now(), worker.waitTime
 	for e := eventPending; e != eventQueryEnd && err == nil; {
 		switch e, err = worker.pipeline.root.next(true); {
 		case err != nil:
@@ -212,8 +230,10 @@ func (g *workerGroup) runMorsel(worker *Query, m *morsel) (err error) {
 			}
 		}
 		if len(chunk) > 0 && (len(chunk)+2*len(scratch) > g.chunkBytes || e == eventQueryEnd || err != nil) {
+			sendTime := time.Now()
 			select {
 			case m.output <- chunk:
+				blockedTime += time.Since(sendTime)
 				outputBytes += len(chunk)
 				chunk = nil
 			case <-worker.ctx.Done():
@@ -221,6 +241,8 @@ func (g *workerGroup) runMorsel(worker *Query, m *morsel) (err error) {
 			}
 		}
 	}
+	m.waitTime = worker.waitTime - startWaitTime
+	m.computeTime = time.Since(startTime) - m.waitTime - blockedTime
 	g.morselRowCount.Store(int64(m.rowCount * (chunksPerMorsel - 1) * g.chunkBytes / (outputBytes + 1)))
 	return err
 }
