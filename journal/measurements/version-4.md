@@ -59,3 +59,15 @@ The first run of 923b2079, which included the load, was killed near its end, pre
 | Export, thousand rows/s; PostgreSQL with its page cache | 213, 231 | 191, 170, 162 | 514, 527, 486 |
 
 With 220 MB per store, pages gain nothing over 923b2079, and the export on 4 cores is a quarter slower.
+
+## Reports
+
+| Three runs of 5cbfca24, time relative to PostgreSQL | |
+| --- | --- |
+| Geometric mean of 25 | 0.90, 0.88, 0.86 |
+| `list_page`; `list_total` | 0.55, 0.54, 0.60; 0.04, 0.04, 0.03 |
+| `by_product`; `seller_payouts` | 2.58, 2.04, 2.23; 2.96, 3.10, 2.89 |
+| `inactive_riders`; `revenue_by_city` | 2.94, 3.23, 3.72; 6.47, 4.95, 6.36 |
+
+The cached export gave 458,000, 475,000 and 451,000 rows/s, against PostgreSQL's 1,100,000, 1,190,000 and 357,000. [An earlier single run](../decisions/spilling.md#measurements) gave 710,000 against 418,000,
+so its ratio of 1.7 rested on a slow run of PostgreSQL. The export's plan and the rule for [starting workers](../decisions/spilling.md#workers-on-a-fleet) have changed since; which of them costs a third here was not isolated.
