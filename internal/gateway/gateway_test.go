@@ -108,9 +108,7 @@ func TestRowsAreSentWhileQueryWaits(t *testing.T) {
 	c := sqltest.StartCluster(t)
 	client := sqltest.Connect(t, c.DSNs[0])
 	client.MustRun("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
-	for _, store := range c.Stores {
-		store.Pause()
-	}
+	clustertest.PauseStores(t, c)
 	results := client.Exec(t.Context(), "SELECT 7; SELECT id FROM t")
 	require.True(t, results.NextResult())
 	require.Equal(t, [][][]byte{{[]byte("7")}}, results.ResultReader().Read().Rows)

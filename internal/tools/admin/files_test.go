@@ -118,6 +118,9 @@ func readFile(t *testing.T, path string) []byte {
 // findText returns the files of all nodes that hold text, compressed in a segment or as it is.
 func (f *fixture) findText(text string) (paths []string) {
 	require.NoError(f.t, filepath.WalkDir(f.cluster.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
+		if errors.Is(err, fs.ErrNotExist) && path != f.cluster.DataDirectory {
+			return nil // A running node has removed the directory.
+		}
 		if err != nil || !entry.Type().IsRegular() {
 			return err
 		}

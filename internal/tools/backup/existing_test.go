@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 )
 
@@ -68,9 +69,7 @@ func TestRestoreEndsAfterReusedObjectsChange(t *testing.T) {
 	client.MustRun("CREATE TYPE state AS ENUM ('open'); CREATE TABLE orders (state state); INSERT INTO orders VALUES ('open')")
 	_, err := Write(t.Context(), options)
 	require.NoError(t, err)
-	for _, store := range servers.Stores {
-		store.Pause()
-	}
+	clustertest.PauseStores(t, servers)
 	result := make(chan error, 1)
 	go func() {
 		_, err := Restore(t.Context(), options, Selection{TableName: "orders", NewTableName: "copies"})

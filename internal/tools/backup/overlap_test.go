@@ -9,6 +9,7 @@ import (
 
 	archive "ordex.invalid/ordex.git/internal/api/backup"
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 )
 
@@ -18,9 +19,7 @@ func TestBackupThatEndsLastKeepsTheNumberOfItsSnapshot(t *testing.T) {
 	options := Options{DSN: servers.DSNs[0], Location: t.TempDir()}
 	client := sqltest.Connect(t, options.DSN)
 	client.MustRun("CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (1)")
-	for _, store := range servers.Stores {
-		store.Pause()
-	}
+	clustertest.PauseStores(t, servers)
 	result := make(chan error, 1)
 	go func() {
 		_, err := Write(t.Context(), options)

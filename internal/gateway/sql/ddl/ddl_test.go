@@ -60,9 +60,7 @@ func TestDeadGatewayLeavesNothingBehind(t *testing.T) {
 	victim.MustRun("BEGIN; CREATE TABLE lost (id int); INSERT INTO lost VALUES (1)")
 
 	// With the stores paused, the build stops after it has added the index.
-	for _, store := range c.Stores {
-		store.Pause()
-	}
+	clustertest.PauseStores(t, c)
 	sqltest.Connect(t, c.DSNs[1]).Exec(context.Background(), "ALTER TABLE constrained ALTER a SET NOT NULL")
 	const checkQuery = "SELECT relchecks FROM pg_class WHERE relname = 'constrained'"
 	survivor.WaitUntil(checkQuery, "1")

@@ -30,11 +30,11 @@ func TestObjectsAcrossGateways(t *testing.T) {
 				if change := "SET LOCAL lock_timeout = '100ms'; " + statements[1-index]; strings.HasPrefix(statements[index], "ALTER TABLE") {
 					second.Expect(change, "SET\nERROR 55P03")
 					first.Expect("COMMIT", "COMMIT")
-					second.Expect(change, "SET\nERROR 42703")
+					second.Expect(statements[1-index], "ERROR 42703")
 				} else if strings.Contains(statements[index], "VIEW") {
 					second.Expect(change, "SET\nERROR 55P03")
 					first.Expect("COMMIT", "COMMIT")
-					second.Expect(change, "SET\nERROR 2BP01")
+					second.Expect(statements[1-index], "ERROR 2BP01")
 				} else {
 					second.MustRun(statements[1-index])
 					first.Expect("COMMIT", "ERROR 40001")

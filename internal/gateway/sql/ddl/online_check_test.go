@@ -4,19 +4,9 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
-	"ordex.invalid/ordex.git/internal/tools/cluster"
 )
-
-// pauseStores waits for the signals, since a store may still answer right after Pause.
-func pauseStores(t *testing.T, c *cluster.Cluster) {
-	for _, store := range c.Stores {
-		store.Pause()
-		require.NoError(t, store.WaitUntilPaused(t.Context()))
-	}
-}
 
 func TestOnlineCheckFollowsARenameOfItsTable(t *testing.T) {
 	t.Parallel()
@@ -25,7 +15,7 @@ func TestOnlineCheckFollowsARenameOfItsTable(t *testing.T) {
 	for _, test := range []struct{ amount, changeResult, insertResult string }{{"1", "ALTER TABLE", "ERROR 23514"}, {"0", "ERROR 23514", "INSERT 0 1"}} {
 		other.MustRun("DROP TABLE IF EXISTS renamed; CREATE TABLE items (amount int); INSERT INTO items VALUES (" + test.amount + ")")
 		// With the stores paused, the statement stops after it has added the constraint.
-		pauseStores(t, c)
+		clustertest.PauseStores(t, c)
 		var migration sync.WaitGroup
 		migration.Go(func() { migrator.Expect("ALTER TABLE items ADD CHECK (amount > 0)", test.changeResult) })
 		other.WaitUntil("SELECT relchecks FROM pg_class WHERE relname = 'items'", "1")
@@ -44,7 +34,7 @@ func TestCheckOfDeadGatewayIsRemovedBesideAnOlderSnapshot(t *testing.T) {
 	migrator, other, reader := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1]), sqltest.Connect(t, c.DSNs[1])
 	other.MustRun("CREATE TABLE items (amount int); INSERT INTO items VALUES (1)")
 	reader.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM items")
-	pauseStores(t, c)
+	clustertest.PauseStores(t, c)
 	var migration sync.WaitGroup
 	migration.Go(func() { _ = migrator.Exec(t.Context(), "ALTER TABLE items ADD CHECK (amount > 0)").Close() })
 	const countChecks = "SELECT relchecks FROM pg_class WHERE relname = 'items'"
@@ -67,7 +57,7 @@ func TestFailedOnlineChangeKeepsLockOfMigration(t *testing.T) {
 	for _, isRepeated := range []bool{false, true} {
 		// The rows of a new table are not in the cache of the builder's gateway.
 		migrator.MustRun("DROP TABLE IF EXISTS items; CREATE TABLE items (amount int); INSERT INTO items VALUES (0)")
-		pauseStores(t, c)
+		clustertest.PauseStores(t, c)
 		var building sync.WaitGroup
 		building.Go(func() { builder.Expect(change, "ERROR 23514") })
 		const countChecks = "SELECT relchecks FROM pg_class WHERE relname = 'items'"
@@ -92,7 +82,7 @@ func TestFailedCheckRefusesNoRowOfMigration(t *testing.T) {
 	c := sqltest.StartCluster(t)
 	migrator, builder := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
 	migrator.MustRun("CREATE TABLE items (amount int); INSERT INTO items VALUES (0)")
-	pauseStores(t, c)
+	clustertest.PauseStores(t, c)
 	var building sync.WaitGroup
 	building.Go(func() { builder.Expect("ALTER TABLE items ADD CHECK (amount > 0)", "ERROR 23514") })
 	migrator.WaitUntil("SELECT relchecks FROM pg_class WHERE relname = 'items'", "1")
@@ -113,7 +103,7 @@ func TestFailedUniqueIndexReportsNoDuplicateToMigration(t *testing.T) {
 	migrator, builder := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
 	migrator.MustRun("CREATE TABLE items (amount int); INSERT INTO items VALUES (0)")
 	builder.MustRun("SET lock_timeout = 200")
-	pauseStores(t, c)
+	clustertest.PauseStores(t, c)
 	var building sync.WaitGroup
 	building.Go(func() { builder.Expect("CREATE UNIQUE INDEX ON items (amount)", "ERROR 55P03") })
 	migrator.WaitUntil("SELECT building_index_count FROM ordex_tables WHERE name = 'items'", "1")

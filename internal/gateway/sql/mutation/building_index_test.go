@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 )
 
@@ -19,9 +20,7 @@ func TestDoNothingFollowsOutcomeOfIndexBuild(t *testing.T) {
 		observer.MustRun("DROP TABLE IF EXISTS items; CREATE TABLE items (id int PRIMARY KEY, code int); INSERT INTO items VALUES (1, 1), (2, " + test.secondCode + ")")
 		writer.MustRun("BEGIN")
 		// With the stores paused, the build stops after it has added the index, and the insert after it has been planned.
-		for _, store := range c.Stores {
-			store.Pause()
-		}
+		clustertest.PauseStores(t, c)
 		var statements sync.WaitGroup
 		statements.Go(func() { builder.Expect("CREATE UNIQUE INDEX ON items (code)", test.buildResult) })
 		observer.WaitUntil("SELECT building_index_count FROM ordex_tables WHERE name = 'items'", "1")
@@ -47,9 +46,7 @@ func TestAcceptedInsertCommitsBesideIndexBuild(t *testing.T) {
 		{"ON CONFLICT DO NOTHING", "", "ERROR 23505"}, {"", cancelBuild, "ERROR 57014"},
 	} {
 		builder.MustRun("DROP INDEX IF EXISTS by_code; DELETE FROM items WHERE id = 0")
-		for _, store := range c.Stores {
-			store.Pause()
-		}
+		clustertest.PauseStores(t, c)
 		getBuildOutput := sync.OnceValue(func() string { return builder.Run("CREATE UNIQUE INDEX by_code ON items (code)") })
 		go getBuildOutput()
 		writer.WaitUntil("SELECT building_index_count FROM ordex_tables WHERE name = 'items'", "1")

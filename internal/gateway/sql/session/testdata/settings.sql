@@ -24,7 +24,7 @@ BEGIN; SET app.aborted = 1; ROLLBACK; SHOW app.aborted
 SET DateStyle = ISO, MDY; SHOW DateStyle
 SHOW TRANSACTION ISOLATION LEVEL
 RESET ALL; SHOW timezone
-SET statement_timeout = '20ms'
+SET statement_timeout = '2s'
 SELECT pg_sleep(60)
 DISCARD ALL
 SHOW statement_timeout
