@@ -104,7 +104,9 @@ killed or paused, one each when it came back 30 s later, and four while other pr
 
 ## An hour of `sale`
 
-The command and the main figures are in [Performance](../../docs/performance.md#an-hour-of-sale). The servers were a development build of version 4. The rate is half of the 2,400 reads/s
+The command was that of [Performance](../../docs/performance.md#an-hour-of-sale), with `--rate 1200` and memory limits of 1 GiB. All checks passed, and the driver dropped 121 of 360,000 writes in one minute with a load average of 210.
+From the middle to the end, the resident MiB of gateways, stores and meta went from 1,220, 1,660 and 401 to 1,230, 1,990 and 465.
+The servers were a development build of version 4. The rate is half of the 2,400 reads/s
 that a search found within the limits on the busy machine. A second search found 870; the run at half of that was stopped after three minutes as too light.
 
 | What rose | Cause | End |
@@ -119,3 +121,39 @@ that a search found within the limits on the busy machine. A second search found
 - Those samples missed one stall. 15 s after the second backfill, the archiver failed with "no replica answered", and resumed. A read of the change log waits until the replica has
   resolved the commit, which is the likely cause: the gateway cannot tell that wait from a dead store.
 - A trial of three minutes ran the steps back to back on the same busy cores. The driver dropped 600 writes during the second growth and shrinking, and all checks passed.
+
+## A second hour with smaller caches
+
+**Question.** Was the rise of the stores' memory a leak? With limits of 512 MiB, the caches should fill early, and any later rise would have another cause.
+[Performance](../../docs/performance.md#an-hour-of-sale) has the command and the main figures. Metrics and the cores' times were sampled each minute, and heap profiles every five.
+
+| MiB of stores 1, 2 and 3 | Minute 14 | 29 | 44 | 59 |
+| --- | --- | --- | --- | --- |
+| Resident | 348, 358, 210 | 373, 370, 320 | 385, 365, 326 | 380, 359, 374 |
+| Page and row caches | 157, 162, 58 | 158, 160, 118 | 161, 158, 161 | 160, 158, 161 |
+| Block cache | 10, 11, 2 | 12, 12, 5 | 11, 12, 5 | 10, 11, 2 |
+| Go's runtime, without released pages | 79, 87, 66 | 86, 89, 74 | 97, 87, 83 | 100, 87, 86 |
+| The rest, such as the binary and memtables | 100, 98, 82 | 115, 108, 122 | 114, 107, 76 | 108, 102, 123 |
+
+**No leak showed, and no code was changed.**
+
+- Two stores had full caches at minute 3. The third is in the zone without a gateway, and took until minute 39. Its 43 MiB account for the rise in the second half.
+- The rest rises to as much as 157 MiB around a backfill or growth, and falls again. In the second half, a store's live heap varied between 13 and 26 MB without a trend.
+  The largest resident sample was 455 MiB for a store and 425 MiB for a gateway.
+- The live heap of one meta member grew with its log of events to 31 MB at minute 24, and then stayed between 24 and 29 MB.
+- The two gateways gained 10 MiB in the second half. Their live heaps varied between 121 and 157 MB, so a leak of that size would need a longer run to show.
+
+**Latency was not level.**
+
+| Median of the cycle's 15 minutes | First | Second | Third | Fourth |
+| --- | --: | --: | --: | --: |
+| p99 ms of `newest` | 6.5 | 7.4 | 23.7 | 22.0 |
+| p99 ms of checkouts | 36 | 40 | 86 | 88 |
+| CPU µs per request of gateways, stores, meta | 344, 412, 130 | 350, 436, 130 | 329, 460, 110 | 333, 489, 103 |
+| Load average | 110 | 106 | 146 | 149 |
+
+From minute 38 to 56 the four cores were 13% to 29% idle, against 31% to 55% before and after, while the servers' total CPU per request stayed about the same.
+So other processes used those cores; the samples do not name them. Latency fell again at minute 57.
+The stores' CPU per request rose with each cycle, but not in the last four minutes of each (401, 383, 391 and 404 µs). That was not isolated.
+
+Reports took 6 to 9 s, backfills 4 to 5 s, growth 22 to 28 s and shrinking 25 to 29 s. The rate search was noisy: it chose 3,430 reads/s, although 4,574 had a lower p99 than 4,002.
