@@ -17,7 +17,7 @@ const (
 	minHeadroomBytes  = 16 << 20
 	capacityStepBytes = 8 << 20
 	// rowCopyCount copies of a wide row can be allocated during one step, by it and by the network.
-	rowCopyCount = 12
+	rowCopyCount = 17
 	// The cache grows by a step once the headroom has allowed that for capacityGrowthDelay.
 	capacityGrowthDelay = 5 * time.Second
 )
