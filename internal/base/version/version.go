@@ -19,15 +19,17 @@ const (
 	Unknown Cluster = 0
 	// Integrity is the version of release 0.3.
 	Integrity Cluster = 3
-	// Sale is required by every message, log command and format that release 0.3 lacks.
+	// Sale is the version of release 0.4. Every message, log command and format that release 0.3 lacks requires it.
 	Sale Cluster = 4
+	// Correctness is required by every message, log command and format that release 0.4 lacks or would apply differently.
+	Correctness Cluster = 5
 )
 
 // Range is an inclusive interval of cluster versions.
 type Range struct{ Oldest, Newest Cluster }
 
 // Supported lists the versions at which this build can run.
-var Supported = Range{Oldest: Integrity, Newest: Sale}
+var Supported = Range{Oldest: Integrity, Newest: Correctness}
 
 // GetBuild returns the module version of the binary, which for an untagged commit contains its hash.
 func GetBuild() string {

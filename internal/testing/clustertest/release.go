@@ -15,6 +15,7 @@ const (
 	Version1Commit = "cdcf252"
 	Version2Commit = "d01c3c0"
 	Version3Commit = "923b2079"
+	Version4Commit = "f912c521"
 )
 
 // BuildRelease builds the ordex binary of a commit, and returns its path. Outside CI it skips the test if the history lacks that commit.
