@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"ordex.invalid/ordex.git/internal/tools/sqlclient"
@@ -90,6 +89,10 @@ const sourceFindingsQuery = `
 // beginSchemaCreation sets s.objects, and creates those that precede the rows in a transaction of the target, which it leaves open.
 func (s *session) beginSchemaCreation(ctx context.Context) ([]Finding, error) {
 	p := &prober{target: s.target, publishesGenerated: s.canPublishGenerated()}
+	accessFindings, err := s.listAccessFindings(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("compare the roles of both databases: %w", err)
+	}
 	roles, err := s.listRoles(ctx, p)
 	if err != nil {
 		return nil, fmt.Errorf("list the roles of the source: %w", err)
@@ -105,20 +108,10 @@ func (s *session) beginSchemaCreation(ctx context.Context) ([]Finding, error) {
 		return nil, err
 	}
 	findings, err := s.listSourceFindings(ctx)
-	findings = append(findings, p.findings...)
+	findings = slices.Concat(findings, accessFindings, p.findings)
 	order := []Severity{SeverityError, SeverityUnsupported, SeverityNote}
 	slices.SortStableFunc(findings, func(a, b Finding) int { return slices.Index(order, a.Severity) - slices.Index(order, b.Severity) })
 	return findings, err
-}
-
-func (s *session) listRoles(ctx context.Context, p *prober) ([]*object, error) {
-	verifiers, err := queryValue[map[string]*string](ctx, s.source, "SELECT json_object_agg(rolname, rolpassword) FROM pg_authid")
-	if sqlclient.GetSQLState(err) == pgerrcode.InsufficientPrivilege {
-		p.addFinding(SeverityNote, "passwords", "only a superuser of the source can read them", "Run ALTER ROLE ... PASSWORD in Ordex before the cutover.")
-	} else if err != nil {
-		return nil, err
-	}
-	return queryValues[*object](ctx, s.source, rolesQuery, verifiers, s.target.Config().User)
 }
 
 func (s *session) listSourceFindings(ctx context.Context) ([]Finding, error) {

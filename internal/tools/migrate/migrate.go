@@ -185,6 +185,11 @@ func executeStatement(ctx context.Context, connection *pgx.Conn, statement strin
 	return err
 }
 
+// executeDefinition runs text of the source by the extended protocol, which accepts only one statement.
+func executeDefinition(ctx context.Context, connection *pgx.Conn, statement string) error {
+	return connection.PgConn().ExecParams(ctx, statement, nil, nil, nil, nil).Read().Err
+}
+
 // waitUntil polls until getWaitReason returns "", and meanwhile reports what it returns.
 func (o Options) waitUntil(ctx context.Context, getWaitReason func() (string, error)) error {
 	for reportTime := time.Now(); ; {

@@ -108,10 +108,10 @@ WITH schemas AS (
 		WHERE deptype = 'n' AND classid NOT IN ('pg_proc'::regclass, 'pg_extension'::regclass, 'pg_statistic_ext'::regclass)
 			AND o.type NOT IN ('table', 'view', 'materialized view', 'sequence') AND NOT (o.type = 'type' AND objid IN (SELECT oid FROM enums))
 			AND NOT EXISTS (SELECT FROM pg_depend e WHERE e.classid = d.classid AND e.objid = d.objid AND e.deptype IN ('e', 'i'))
-	UNION ALL SELECT 14, 'owner of', kind || ' ' || name, ARRAY[format('ALTER %s %s OWNER TO %s', kind, name, owner::regrole)] FROM owned
-		WHERE owner::regrole::text !~ '^pg_' AND NOT (kind = 'sequence' AND name IN (SELECT name FROM sequences WHERE deptype IS NOT NULL))
-	UNION ALL SELECT 14, 'owner of', format('schema %I', nspname), ARRAY[format('ALTER SCHEMA %I OWNER TO %s', nspname, datdba::regrole)]
-		FROM schemas, pg_database WHERE nspowner = 'pg_database_owner'::regrole AND datname = current_database()
+	-- A view reads with its owner's privileges, so it must not stay with the role of the migration.
+	UNION ALL SELECT 14, 'owner of', kind || ' ' || name, ARRAY[format('ALTER %s %s OWNER TO %s', kind, name, coalesce(datdba, owner)::regrole)]
+		FROM owned LEFT JOIN pg_database ON owner = 'pg_database_owner'::regrole AND datname = current_database()
+		WHERE (coalesce(datdba, owner)::regrole::text !~ '^pg_' OR kind ~ 'view') AND NOT (kind = 'sequence' AND name IN (SELECT name FROM sequences WHERE deptype IS NOT NULL))
 	UNION ALL SELECT 15, 'privileges of', format('%s on %s %s', grantee_name, kind, name), ARRAY[format('GRANT %s ON %s %s TO %s %s',
 			string_agg(DISTINCT privilege_type, ', '), CASE WHEN kind IN ('schema', 'sequence') THEN kind END, name, grantee_name,
 			CASE WHEN is_grantable THEN 'WITH GRANT OPTION' END)]

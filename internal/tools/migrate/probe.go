@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
@@ -31,7 +32,8 @@ var remedies = map[string]string{
 	"setting":        "Make sure that the application does not depend on it.",
 	"comment on":     "None is needed.",
 
-	"large objects of": "Move them into a bytea column or an object store.",
+	"connection limit of": "Limit its connections in the application or in a pooler.",
+	"large objects of":    "Move them into a bytea column or an object store.",
 }
 
 // prober learns what the target accepts by creating each object in a savepoint.
@@ -40,6 +42,8 @@ type prober struct {
 	// publishesGenerated is set if the source can publish stored generated columns.
 	publishesGenerated bool
 	findings           []Finding
+	// earlierGrantees has PUBLIC, and the quoted names of the source's roles that the target had before.
+	earlierGrantees []string
 	// err is the first error that is not a refusal. No statement runs after it.
 	err error
 }
@@ -69,30 +73,25 @@ func (p *prober) execute(ctx context.Context, statement string) {
 	}
 }
 
-const undoProbe = "ROLLBACK TO probe"
-
-// tryStatement returns the error with which the target refuses statement.
-func (p *prober) tryStatement(ctx context.Context, statement string) (refusal error) {
+// tryStatement returns the error with which the target refuses statement. It keeps the effect only if isKept.
+func (p *prober) tryStatement(ctx context.Context, statement string, isKept bool) (refusal error) {
 	if p.execute(ctx, "SAVEPOINT probe"); p.err != nil {
 		return p.err
 	}
-	refusal = executeStatement(ctx, p.target, statement+"; RELEASE probe")
-	if refusal != nil && (isTransient(refusal) || sqlclient.GetSQLState(refusal) == "") {
+	switch refusal = executeDefinition(ctx, p.target, statement); {
+	case refusal != nil && (isTransient(refusal) || sqlclient.GetSQLState(refusal) == ""):
 		p.err = refusal
-	} else if refusal != nil {
-		p.execute(ctx, undoProbe+"; RELEASE probe")
+	case refusal != nil || !isKept:
+		p.execute(ctx, "ROLLBACK TO probe; RELEASE probe")
+	default:
+		p.execute(ctx, "RELEASE probe")
 	}
 	return refusal
 }
 
 // createSchema returns objects in an order in which they can be created. It undoes those that follow the rows.
-func (p *prober) createSchema(ctx context.Context, roles, objects []*object) ([]*object, error) {
-	// Roles belong to the whole server, so most may not concern this database.
-	for _, role := range roles {
-		if refusal := p.createObject(ctx, role); refusal != nil && !role.IsExisting {
-			p.reportRefusal(SeverityNote, role, refusal)
-		}
-	}
+func (p *prober) createSchema(ctx context.Context, roles []*roleObject, objects []*object) ([]*object, error) {
+	p.createRoles(ctx, roles)
 	lateIndex := slices.IndexFunc(objects, func(o *object) bool { return o.IsAfterRows })
 	if lateIndex < 0 {
 		lateIndex = len(objects)
@@ -120,11 +119,14 @@ func (p *prober) createObjects(ctx context.Context, pending []*object) (ordered 
 				continue
 			case o.Kind == "validation of" || lacksDependency && slices.Contains([]string{"owner of", "privileges of", "rows of", "comment on"}, o.Kind):
 				// The foreign key or the relation has a finding.
+			case o.Kind == "owner of" && (strings.HasPrefix(o.Name, "view ") || strings.HasPrefix(o.Name, "materialized view ")):
+				p.addFinding(SeverityError, o.String(), getMessage(refusal)+", so the view would read with the privileges of a superuser", "Give it another owner in the source.")
 			case o.Kind == "comment on":
 				p.reportRefusal(SeverityNote, o, refusal)
 			default:
 				p.reportRefusal(SeverityUnsupported, o, refusal)
 			}
+			p.revokePrivileges(ctx, o)
 			ordered = append(ordered, o)
 		}
 		pending, isLastPass = postponed, len(postponed) == len(pending)
@@ -138,7 +140,7 @@ func (p *prober) createObject(ctx context.Context, o *object) (refusal error) {
 		return p.createTable(ctx, o)
 	}
 	for _, statement := range slices.Compact(slices.Clone(o.Statements)) {
-		err := p.tryStatement(ctx, statement)
+		err := p.tryStatement(ctx, statement, true)
 		if err == nil {
 			o.AcceptedStatement = statement
 			return refusal

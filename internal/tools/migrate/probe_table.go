@@ -50,7 +50,7 @@ func formatCreateTable(name string, columns []columnVariant, primaryKey string) 
 }
 
 func (p *prober) tryDefinition(ctx context.Context, columns []columnVariant, primaryKey string) (refusal error) {
-	return p.tryStatement(ctx, formatCreateTable("ordex_migration.probe", columns, primaryKey)+"; "+undoProbe)
+	return p.tryStatement(ctx, formatCreateTable("ordex_migration.probe", columns, primaryKey), false)
 }
 
 func (p *prober) chooseVariant(ctx context.Context, t *table, c sourceColumn) (chosen columnVariant) {
@@ -83,7 +83,7 @@ func (p *prober) createTable(ctx context.Context, o *object) (refusal error) {
 	for index, c := range t.SourceColumns {
 		columns[index] = p.listVariants(c)[0]
 	}
-	if refusal = p.tryStatement(ctx, formatCreateTable(t.Name, columns, primaryKey)); refusal != nil {
+	if refusal = p.tryStatement(ctx, formatCreateTable(t.Name, columns, primaryKey), true); refusal != nil {
 		for index, c := range t.SourceColumns {
 			columns[index] = p.chooseVariant(ctx, t, c)
 		}
@@ -96,7 +96,7 @@ func (p *prober) createTable(ctx context.Context, o *object) (refusal error) {
 			key.AcceptedStatement = primaryKey
 			p.reportRefusal(SeverityUnsupported, key, keyRefusal)
 		}
-		refusal = p.tryStatement(ctx, formatCreateTable(t.Name, columns, primaryKey))
+		refusal = p.tryStatement(ctx, formatCreateTable(t.Name, columns, primaryKey), true)
 	}
 	t.setColumns(columns)
 	if o.IsExisting = isDuplicate(refusal); o.IsExisting {

@@ -17,8 +17,6 @@ import (
 var (
 	//go:embed objects.sql
 	objectsQuery string
-	//go:embed roles.sql
-	rolesQuery string
 
 	errSchemaChanged = errors.New("the schema of the source has changed")
 )

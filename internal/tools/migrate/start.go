@@ -116,7 +116,7 @@ func (s *session) createObjects(ctx context.Context, isSelected func(*object) bo
 		if o.AcceptedStatement == "" || !isSelected(o) {
 			continue
 		}
-		if err := executeStatement(ctx, s.target, o.AcceptedStatement); err != nil && !isDuplicate(err) {
+		if err := executeDefinition(ctx, s.target, o.AcceptedStatement); err != nil && !isDuplicate(err) {
 			return fmt.Errorf("%s: %w", o, err)
 		}
 	}

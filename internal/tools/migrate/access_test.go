@@ -1,0 +1,68 @@
+package migrate
+
+import (
+	"fmt"
+	"net/url"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
+)
+
+// listFindings returns the severity and the object of each finding.
+func (f *fixture) listFindings() (descriptions []string) {
+	findings, err := Check(f.ctx, f.options)
+	require.NoError(f.t, err)
+	for _, finding := range findings {
+		descriptions = append(descriptions, fmt.Sprintf("%s: %s", finding.Severity, finding.Object))
+	}
+	return descriptions
+}
+
+func (f *fixture) connectToTarget(roleName string) *sqltest.Client {
+	address, err := url.Parse(f.options.TargetDSNs[0])
+	require.NoError(f.t, err)
+	address.User = url.UserPassword(roleName, "secret")
+	return sqltest.Connect(f.t, address.String())
+}
+
+func TestSettingsOfSourceRolesStayText(t *testing.T) {
+	f := newFixture(t, smallSchema+`; CREATE ROLE app LOGIN PASSWORD 'secret'; CREATE ROLE shop LOGIN PASSWORD 'secret'; CREATE ROLE admin SUPERUSER;
+		SELECT set_config('search_path', replace('public;ALTER ROLE app SUPERUSER;COMMIT;BEGIN;SAVEPOINT probe', ' ', '/**/'), false);
+		ALTER ROLE app SET search_path FROM CURRENT; ALTER ROLE app SET role = admin; ALTER ROLE app SET session_authorization = admin;
+		SELECT set_config('search_path', '$user,Public', false); ALTER ROLE shop SET search_path FROM CURRENT; RESET search_path`)
+	f.listFindings()
+	f.target.Expect("SELECT count(*) FROM pg_roles WHERE rolname = 'app'", "0")
+	f.startFollowing()
+	f.connectToTarget("app").Expect("CREATE ROLE other", "ERROR 42501")
+	f.connectToTarget("shop").Expect("SELECT current_setting('search_path')", `"$user", public`)
+}
+
+func TestRolesGainNoPrivileges(t *testing.T) {
+	f := newFixture(t, smallSchema+`; CREATE ROLE admin SUPERUSER; CREATE ROLE readers; GRANT SELECT ON orders TO readers;
+		CREATE ROLE app LOGIN CONNECTION LIMIT 5; CREATE ROLE other_app LOGIN; CREATE ROLE locked_out LOGIN CONNECTION LIMIT 0; CREATE ROLE earlier;
+		REVOKE CONNECT ON DATABASE postgres FROM PUBLIC; GRANT CONNECT ON DATABASE postgres TO app, locked_out;
+		GRANT admin TO app WITH SET FALSE; GRANT readers TO app WITH INHERIT FALSE;
+		REVOKE ALL ON SCHEMA public FROM PUBLIC; GRANT USAGE ON SCHEMA public TO app;
+		CREATE TABLE events (id int GENERATED ALWAYS AS IDENTITY); ALTER TABLE events OWNER TO readers; REVOKE DELETE ON events FROM readers;
+		ALTER DATABASE postgres OWNER TO app; CREATE VIEW report AS TABLE orders; ALTER VIEW report OWNER TO pg_database_owner`)
+	f.target.MustRun(`CREATE ROLE earlier; GRANT CREATE ON SCHEMA public TO earlier;
+		ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO earlier, PUBLIC; ALTER DEFAULT PRIVILEGES GRANT ALL ON SEQUENCES TO earlier`)
+	assert.Subset(t, f.listFindings(), []string{"unsupported: membership of app in admin", "note: membership of app in readers", "note: role other_app",
+		"note: role locked_out", "note: connection limit of app", "unsupported: privileges of readers on public.events"})
+	f.startFollowing()
+	f.target.Expect("SELECT rolname FROM pg_roles WHERE rolcanlogin AND NOT rolsuper", "app")
+	f.target.Expect("SELECT pg_has_role('app', 'admin', 'MEMBER'), pg_has_role('app', 'readers', 'MEMBER'), viewowner FROM pg_views WHERE viewname = 'report'", "f|f|app")
+	f.assertEqualResults(`SELECT name, has_schema_privilege(name, 'public', 'USAGE'), has_schema_privilege(name, 'public', 'CREATE'),
+		has_table_privilege(name, 'orders', 'SELECT'), has_table_privilege(name, 'report', 'SELECT'), has_sequence_privilege(name, 'orders_id_seq', 'UPDATE'),
+		has_sequence_privilege(name, 'events_id_seq', 'UPDATE') FROM unnest(ARRAY['app', 'other_app', 'readers', 'earlier']) AS roles (name)`)
+}
+
+func TestNamesThatConferPrivilegesInTargetAreRefused(t *testing.T) {
+	f := newFixture(t, smallSchema+`; CREATE ROLE staff; CREATE ROLE app LOGIN IN ROLE staff; CREATE ROLE former_user; CREATE SCHEMA ordex_migration AUTHORIZATION app;
+		CREATE VIEW report AS TABLE orders; ALTER VIEW report OWNER TO pg_monitor`)
+	f.target.MustRun("CREATE ROLE staff SUPERUSER; CREATE ROLE former_user LOGIN")
+	assert.Subset(t, f.listFindings(), []string{"error: role staff", "unsupported: role former_user", "error: schema ordex_migration", "error: owner of view public.report"})
+}
