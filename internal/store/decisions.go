@@ -11,7 +11,6 @@ import (
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/replication"
-	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
 
 // maxQueuedResolutions bounds the backlog of a group. The sweeper resolves what is dropped.
@@ -74,10 +73,10 @@ func (s *server) resolveInSteps(ctx context.Context, groupID uint32, resolutions
 	if replica == nil {
 		return replication.ErrStopped
 	}
-	request := &storepb.ResolveRequest{GroupId: groupID, Resolutions: resolutions, InSteps: true}
+	request := &storepb.ResolveRequest{GroupId: groupID, Resolutions: resolutions}
 	for isUnfinished := len(resolutions) > 0; isUnfinished; {
 		request.MaxKeyCount = s.getStepKeyCount()
-		outcome, err := s.proposeCommand(ctx, replica, mvcc.EncodeCommand(group.GetResolveKind(), request), group.IsResolving())
+		outcome, err := s.proposeCommand(ctx, replica, group.EncodeResolve(request), group.IsResolving())
 		switch {
 		case err == nil:
 			isUnfinished = len(outcome.Unfinished) > 0

@@ -152,8 +152,9 @@ func (s *server) proposeAdmitted(replica *replication.Replica, command []byte, d
 		return
 	}
 	command = addSpillDecision(replica, command)
-	if s.node.GetClusterVersion() >= version.Sale {
-		command, _ = proto.MarshalOptions{}.MarshalAppend(command, &storepb.PrepareRequest{CheckedTerm: term})
+	if clusterVersion := s.node.GetClusterVersion(); clusterVersion >= version.Sale {
+		added := &storepb.PrepareRequest{CheckedTerm: term, LocksEscrowUpdates: clusterVersion >= version.Correctness}
+		command, _ = proto.MarshalOptions{}.MarshalAppend(command, added)
 	}
 	replica.ProposeBuffered(command, func(position replication.Position, result []byte, err error) {
 		// After an unknown outcome the entry may still be applied. The table is about to be closed.

@@ -96,8 +96,11 @@ func (s *server) handleWrite(w *write, request []byte) {
 }
 
 func (w *write) buildCommand(request []byte) []byte {
+	// The state machine refuses a malformed request.
 	if w.kind == mvcc.CommandResolve {
-		return mvcc.WrapCommand(w.group.GetResolveKind(), request)
+		if decoded := (&storepb.ResolveRequest{}); proto.Unmarshal(request, decoded) == nil {
+			return w.group.EncodeResolve(decoded)
+		}
 	}
 	command := mvcc.WrapCommand(w.kind, request)
 	if w.maxKeyCount != 0 {

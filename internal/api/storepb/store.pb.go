@@ -1069,8 +1069,11 @@ type PrepareRequest struct {
 	LocksOnlyConflicts bool `protobuf:"varint,40,opt,name=locks_only_conflicts,json=locksOnlyConflicts,proto3" json:"locks_only_conflicts,omitempty"`
 	// escrow_updates are in strictly ascending key order.
 	EscrowUpdates []*EscrowUpdate `protobuf:"bytes,30,rep,name=escrow_updates,json=escrowUpdates,proto3" json:"escrow_updates,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// locks_escrow_updates is added by the leader, from cluster version 5 on. Each update then gets an intent in its own
+	// prepare, even if an earlier one holds the key.
+	LocksEscrowUpdates bool `protobuf:"varint,31,opt,name=locks_escrow_updates,json=locksEscrowUpdates,proto3" json:"locks_escrow_updates,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PrepareRequest) Reset() {
@@ -1220,6 +1223,13 @@ func (x *PrepareRequest) GetEscrowUpdates() []*EscrowUpdate {
 		return x.EscrowUpdates
 	}
 	return nil
+}
+
+func (x *PrepareRequest) GetLocksEscrowUpdates() bool {
+	if x != nil {
+		return x.LocksEscrowUpdates
+	}
+	return false
 }
 
 // InsertCheck tells which keys of a prepare's inserts existed in a state at or after a log position.
@@ -1533,7 +1543,8 @@ type ResolveRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	GroupId     uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	Resolutions []*Resolution          `protobuf:"bytes,2,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
-	// in_steps also bounds the work on intents in memory. It is false only in the logs of the first release.
+	// in_steps also bounds the work on intents in memory. It is false in the logs of the first release, and beside
+	// escrow updates without locks_escrow_updates.
 	InSteps bool `protobuf:"varint,3,opt,name=in_steps,json=inSteps,proto3" json:"in_steps,omitempty"`
 	// max_key_count, unless 0, replaces the size of a step. From cluster version 4 on.
 	MaxKeyCount uint32 `protobuf:"varint,40,opt,name=max_key_count,json=maxKeyCount,proto3" json:"max_key_count,omitempty"`
@@ -1782,7 +1793,7 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"\fEscrowUpdate\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06update\x18\x02 \x01(\fR\x06update\x12#\n" +
-	"\rsettled_value\x18\x03 \x01(\fR\fsettledValue\"\xf8\x05\n" +
+	"\rsettled_value\x18\x03 \x01(\fR\fsettledValue\"\xaa\x06\n" +
 	"\x0ePrepareRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12:\n" +
@@ -1802,7 +1813,8 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"\x05grant\x18\x10 \x01(\v2\x12.ordex.store.GrantR\x05grant\x12!\n" +
 	"\fchecked_term\x18\x11 \x01(\x04R\vcheckedTerm\x120\n" +
 	"\x14locks_only_conflicts\x18( \x01(\bR\x12locksOnlyConflicts\x12@\n" +
-	"\x0eescrow_updates\x18\x1e \x03(\v2\x19.ordex.store.EscrowUpdateR\rescrowUpdates\"\\\n" +
+	"\x0eescrow_updates\x18\x1e \x03(\v2\x19.ordex.store.EscrowUpdateR\rescrowUpdates\x120\n" +
+	"\x14locks_escrow_updates\x18\x1f \x01(\bR\x12locksEscrowUpdates\"\\\n" +
 	"\vInsertCheck\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12#\n" +

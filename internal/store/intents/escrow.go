@@ -16,10 +16,12 @@ import (
 )
 
 // escrowRows holds the rows with unresolved escrow updates. An update holds no lock: its prepare also has an intent of
-// kind LockEscrow. Updates never spill.
+// at least kind LockEscrow, so no other transaction writes a row while it has a base (I28). Updates never spill.
 type escrowRows struct {
 	tree  *btree.BTreeG[*escrowRow]
 	byKey map[string]*escrowRow
+	// version4UpdateCount counts the updates of prepares without LocksEscrowUpdates.
+	version4UpdateCount atomic.Int32
 	// removalCounts counts the removed rows by the hash of their keys.
 	removalCounts [64]atomic.Uint32
 	// changed are the rows whose records the next checkpoint has to replace. It belongs to the goroutine that applies.
@@ -58,6 +60,7 @@ type escrowUpdate struct {
 func (r *escrowRows) reset() {
 	r.tree = btree.NewG(btreeDegree, func(a, b *escrowRow) bool { return bytes.Compare(a.key, b.key) < 0 })
 	r.byKey, r.changed = map[string]*escrowRow{}, nil
+	r.version4UpdateCount.Store(0)
 }
 
 func (r *escrowRows) markChanged(row *escrowRow) {
@@ -85,9 +88,8 @@ func (t *Table) addEscrowRow(key []byte, base rowVersion) *escrowRow {
 	return row
 }
 
-// admitEscrowUpdates removes from request the updates that an earlier copy of it has added, and adds the rows of the others.
-// owner is nil for a new transaction.
-func (c *Command) admitEscrowUpdates(request *storepb.PrepareRequest, owner *Transaction) error {
+// dropRepeatedEscrowUpdates removes from request the updates that an earlier copy of it has added. owner is nil for a new transaction.
+func (c *Command) dropRepeatedEscrowUpdates(request *storepb.PrepareRequest, owner *Transaction) {
 	rows := &c.table.escrow
 	request.EscrowUpdates = slices.DeleteFunc(request.EscrowUpdates, func(encoded *storepb.EscrowUpdate) bool {
 		row := rows.byKey[string(encoded.Key)]
@@ -97,6 +99,20 @@ func (c *Command) admitEscrowUpdates(request *storepb.PrepareRequest, owner *Tra
 		index := row.findUpdateIndex(owner)
 		return index >= 0 && row.updates[index].sequence >= request.Sequence
 	})
+}
+
+// needsEscrowLock reports whether request must lock key even if an earlier prepare holds it. A resolution in steps removes that one first.
+func needsEscrowLock(request *storepb.PrepareRequest, key []byte) bool {
+	_, hasUpdate := slices.BinarySearchFunc(request.EscrowUpdates, key, func(update *storepb.EscrowUpdate, key []byte) int { return bytes.Compare(update.Key, key) })
+	return hasUpdate && request.LocksEscrowUpdates
+}
+
+// MayResolveInSteps is false while an update may rely on the lock of an earlier prepare, as at cluster version 4.
+func (t *Table) MayResolveInSteps() bool { return t.escrow.version4UpdateCount.Load() == 0 }
+
+// admitEscrowUpdates adds the rows of the updates of request.
+func (c *Command) admitEscrowUpdates(request *storepb.PrepareRequest) error {
+	rows := &c.table.escrow
 	bases := make([]rowVersion, len(request.EscrowUpdates))
 	for index, encoded := range request.EscrowUpdates {
 		if !IsValidKey(encoded.Key) || index > 0 && bytes.Compare(request.EscrowUpdates[index-1].Key, encoded.Key) >= 0 {
@@ -135,6 +151,7 @@ func (t *Table) newPrepare(request *storepb.PrepareRequest, logIndex uint64) (*p
 }
 
 func (t *Table) addEscrowUpdatesLocked(added *prepare, owner *Transaction) {
+	t.escrow.countVersion4Updates(added, 1)
 	for _, update := range added.escrowUpdates {
 		row, index := update.row, -1
 		if update.owner = owner; len(owner.prepares) > 1 {
@@ -148,7 +165,14 @@ func (t *Table) addEscrowUpdatesLocked(added *prepare, owner *Transaction) {
 	}
 }
 
+func (r *escrowRows) countVersion4Updates(counted *prepare, sign int) {
+	if count := len(counted.escrowUpdates); count > 0 && !counted.request.LocksEscrowUpdates {
+		r.version4UpdateCount.Add(int32(sign * count))
+	}
+}
+
 func (t *Table) removeEscrowUpdatesLocked(removed *prepare) {
+	t.escrow.countVersion4Updates(removed, -1)
 	for _, update := range removed.escrowUpdates {
 		row := update.row
 		index := row.findUpdateIndex(update.owner)

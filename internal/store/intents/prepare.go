@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/invariant"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
@@ -46,6 +47,7 @@ func (c *Command) Prepare(request *storepb.PrepareRequest, writes []storepb.Writ
 	if table.isFenced(request) || !isVersion1(request) && owner.isBeingResolved() {
 		return &storepb.Outcome{Code: storepb.Code_CODE_FENCED}
 	}
+	c.dropRepeatedEscrowUpdates(request, owner)
 	check := c.checkWrites
 	if request.SkipLocked != nil {
 		check = c.chooseLocks
@@ -55,11 +57,14 @@ func (c *Command) Prepare(request *storepb.PrepareRequest, writes []storepb.Writ
 	accepted, outcome := check(request, writes)
 	if outcome != nil {
 		request.EscrowUpdates = nil
-	} else if err := c.admitEscrowUpdates(request, owner); err != nil {
+	} else if err := c.admitEscrowUpdates(request); err != nil {
 		return &storepb.Outcome{Code: storepb.Code_CODE_INVALID, Message: err.Error()}
 	}
 	if len(accepted)+len(request.EscrowUpdates) == 0 {
 		return outcome
+	}
+	if invariant.Enabled {
+		c.assertNoForeignEscrowUpdate(request, accepted)
 	}
 	repackWrites(request, accepted)
 	if len(accepted) <= MaxSmallWrites && len(table.runs) == 0 && request.Transaction.Snapshot >= table.recent.newest {
@@ -70,7 +75,11 @@ func (c *Command) Prepare(request *storepb.PrepareRequest, writes []storepb.Writ
 		return outcome
 	}
 	if len(request.EscrowUpdates) > 0 {
-		c.addToMemory(&storepb.PrepareRequest{Transaction: request.Transaction, Sequence: request.Sequence, EscrowUpdates: request.EscrowUpdates}, nil)
+		// Intents in memory are resolved first, so the spilled locks outlast the updates.
+		c.addToMemory(&storepb.PrepareRequest{
+			Transaction: request.Transaction, Sequence: request.Sequence,
+			EscrowUpdates: request.EscrowUpdates, LocksEscrowUpdates: request.LocksEscrowUpdates,
+		}, nil)
 		request.EscrowUpdates = nil
 	}
 	if count := len(outcome.GetConflictingKeys()); count > 0 && count <= MaxSmallWrites && c.table.memoryBytes < 2*c.limits.GroupBytes {
@@ -149,7 +158,7 @@ func (c *Command) checkWrites(request *storepb.PrepareRequest, writes []storepb.
 		if isConflict {
 			write.Kind = write.Kind.GetLockMode().GetLockKind()
 		}
-		if !write.Kind.IsLock() || !held.ownMode.Includes(write.Kind.GetLockMode()) {
+		if !write.Kind.IsLock() || !held.ownMode.Includes(write.Kind.GetLockMode()) || needsEscrowLock(request, write.Key) {
 			accepted = append(accepted, convertToIntent(write, held, request))
 		}
 	}

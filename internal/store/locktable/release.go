@@ -63,7 +63,7 @@ func (t *Table) logResolutions() {
 	if len(t.unloggedResolutions) == 0 {
 		return
 	}
-	request := &storepb.ResolveRequest{GroupId: t.group.ID(), InSteps: true}
+	request := &storepb.ResolveRequest{GroupId: t.group.ID()}
 	if len(folds) > 0 {
 		request.Folds, request.FoldTerm = folds, t.term
 	}
@@ -71,7 +71,7 @@ func (t *Table) logResolutions() {
 		request.Resolutions = append(request.Resolutions, &storepb.Resolution{TransactionId: transactionID, CommitTimestamp: timestamp})
 	}
 	clear(t.unloggedResolutions)
-	t.log.ProposeLazily(mvcc.EncodeCommand(t.group.GetResolveKind(), request))
+	t.log.ProposeLazily(t.group.EncodeResolve(request))
 }
 
 // resolveSpilledKey proposes the resolution of key if a decided transaction has a spilled intent on it.

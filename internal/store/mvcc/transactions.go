@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/intents"
 )
@@ -41,6 +42,12 @@ func (g *Group) GetResolveKind() CommandKind {
 		return CommandResolveInKeyOrder
 	}
 	return CommandResolve
+}
+
+// EncodeResolve returns the command with which to log request now. It sets request.InSteps.
+func (g *Group) EncodeResolve(request *storepb.ResolveRequest) []byte {
+	request.InSteps = g == nil || g.intents.MayResolveInSteps()
+	return EncodeCommand(g.GetResolveKind(), request)
 }
 
 // IsResolving reports whether the last resolve command left intents of a decided transaction.

@@ -75,6 +75,11 @@ var plantedBugs = []plantedBug{
 		workloadNames: "escrow", faultNames: "slow_network", promise: snapshot,
 	},
 	{
+		name: "escrow_update_outlives_its_lock", path: "internal/store/intents/escrow.go",
+		oldText: "return hasUpdate &&", newText: "return !PLANTED && hasUpdate &&",
+		workloadNames: "escrow", faultNames: "slow_network", promise: snapshot, invariantName: "I28",
+	},
+	{
 		name: "move_without_concurrent_writes", path: "internal/store/mvcc/command.go",
 		oldText: "move != nil && move.Move.SourceGroupId == group.id {", newText: "!PLANTED && move != nil && move.Move.SourceGroupId == group.id {",
 		workloadNames: "transfers", faultNames: "move", promise: completeness,

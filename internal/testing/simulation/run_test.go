@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/store/intents"
 )
 
 // promise names what a check verifies. docs/guarantees.md defines P1 to P5.
@@ -67,6 +68,10 @@ func runSeed(t *testing.T, seed uint64) {
 		r.settings.limitToSingleFaults()
 	}
 	tracef("%s of seed %d: %+v", settingsMark, seed, r.settings)
+	if seed%2 == 0 {
+		// Each step of a resolution then takes one prepare, as in transactions that are too large for the simulation.
+		intents.DefaultLimits.CommandKeys = 4
+	}
 	r.cluster = startCluster(t, r.settings.clusterSettings, random)
 	r.faultyNode = draw(random, r.servers...)
 	chosen := map[string]workload{}

@@ -29,7 +29,7 @@ func init() {
 				fmt.Sprintf("INSERT INTO sale_items SELECT i, %d, 0 FROM generate_series(0, %d) i", w.initialQuantity, w.itemCount-1),
 			},
 			tables:  []string{"sale_items", "sales", "movements"},
-			actions: []func(*client){w.sell, w.sell, w.sell, w.sell, w.sell, w.auditItems},
+			actions: []func(*client){w.sell, w.sell, w.sell, w.sell, w.sell, w.restockTwice, w.auditItems},
 		}
 	}
 }
@@ -62,6 +62,22 @@ func (w *escrowSales) sell(c *client) {
 	if c.random.IntN(10) > 0 {
 		w.commit(c, entry, "COMMIT")
 	}
+}
+
+// restockTwice updates an item in the first and the last of many prepares.
+func (w *escrowSales) restockTwice(c *client) {
+	itemID := c.random.IntN(w.itemCount)
+	entry := w.addEntry(c, totals{itemID: 2})
+	c.begin(readCommitted)
+	w.addQuantity(c, itemID, 1)
+	for number := 2; number < 10; number++ {
+		c.changeRow("INSERT INTO movements VALUES ($1, $2, NULL, 0)", entry.id, -number)
+		c.query("SELECT count(*) FROM movements WHERE sale_id = $1", entry.id)
+	}
+	w.addQuantity(c, itemID, 1)
+	c.changeRow("INSERT INTO movements VALUES ($1, 0, $2, 2)", entry.id, itemID)
+	c.changeRow("INSERT INTO sales VALUES ($1)", entry.id)
+	w.commit(c, entry, "COMMIT")
 }
 
 // addQuantity reports false if the item lacks the quantity. The transaction may then have failed.

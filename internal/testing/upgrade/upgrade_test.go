@@ -138,6 +138,10 @@ func TestDataAndBackupsOfVersion3OpenAfterKill(t *testing.T) {
 	startLoadedCluster(t, clustertest.Version3Commit).checkDataAndBackupsAfterKill(version.Integrity)
 }
 
+func TestDataAndBackupsOfVersion4OpenAfterKill(t *testing.T) {
+	startLoadedCluster(t, clustertest.Version4Commit).checkDataAndBackupsAfterKill(version.Sale)
+}
+
 func (c *loadedCluster) checkDataAndBackupsAfterKill(expectedVersion version.Cluster) {
 	t := c.t
 	const itemsQuery = "SELECT * FROM items ORDER BY added_at DESC"
