@@ -100,3 +100,17 @@ func TestDecodeRefusesTruncatedUpdates(t *testing.T) {
 		require.ErrorIs(t, err, ErrMalformed)
 	}
 }
+
+// After a change of leader, only the prepared total may be left of a transaction's reservations.
+func TestCombineKeepsTheBoundsOfEarlierStatements(t *testing.T) {
+	newUpdate := func(delta int64, least Bound) *Update {
+		return &Update{Additions: []Addition{{Delta: NewNumber(types.NewInt(delta)), Min: least}}}
+	}
+	row, takeFour := ParseRow(types.NewInt(5).AppendPacked([]byte{1})), newUpdate(-4, Bound{Limit: NewNumber(types.NewInt(0))})
+	total := Combine(takeFour, newUpdate(3, Bound{}))
+	require.Equal(t, Granted, admitUpdate(row, total, nil))
+	require.Equal(t, Granted, admitUpdate(row, newUpdate(-1, Bound{}), []Reservation{{1, total}}))
+	require.Equal(t, Uncertain, admitUpdate(row, newUpdate(-2, Bound{}), []Reservation{{1, total}}))
+	wholeRange := Bound{Limit: NewNumber(types.NewInt(math.MinInt64))}
+	require.Equal(t, Granted, admitUpdate(row, Combine(newUpdate(-1, wholeRange), newUpdate(-1, wholeRange)), nil))
+}

@@ -59,14 +59,24 @@ func (u *Update) assignsField(field int) bool {
 	return slices.ContainsFunc(u.Assignments, func(assignment Assignment) bool { return assignment.Field == field })
 }
 
-// Combine returns the effect of previous and then next, or nil if a total overflows.
+// Combine returns the effect of previous and then next with the bounds of both, or nil if a total overflows.
 func Combine(previous, next *Update) *Update {
 	total := &Update{Additions: slices.Clone(next.Additions), Assignments: slices.Clone(next.Assignments)}
 	total.ReadFields = appendUnique(slices.Clip(previous.ReadFields), next.ReadFields...)
 	for _, earlier := range previous.Additions {
-		if addition := total.findAddition(earlier.Field); addition == nil {
+		addition := total.findAddition(earlier.Field)
+		if addition == nil {
 			total.Additions = append(total.Additions, earlier)
-		} else if addition.Delta = addition.Delta.Add(earlier.Delta); addition.Delta.IsNull() {
+			continue
+		}
+		for _, direction := range directions {
+			// A limit that overflows is beyond every result.
+			bound := *earlier.getBound(direction)
+			if bound.Limit = bound.Limit.Add(addition.Delta); !bound.Limit.IsNull() {
+				addition.Restrict(direction, bound)
+			}
+		}
+		if addition.Delta = addition.Delta.Add(earlier.Delta); addition.Delta.IsNull() {
 			return nil
 		}
 	}
