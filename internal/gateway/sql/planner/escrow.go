@@ -143,9 +143,7 @@ func (a *escrowAnalysis) addReads(slots logical.SlotSet, firstSlot int, reasonFo
 
 func (a *escrowAnalysis) addCheck(check catalog.Check) {
 	isAssigned := func(position int) bool { return a.values[position] != nil }
-	if !slices.ContainsFunc(check.Expression.ListColumns(), isAssigned) {
-		return
-	}
+	// Only the bound condition names the columns that a reference to the whole row reads.
 	condition, err := BindCheck(a.table.Table, check.Expression)
 	if err != nil {
 		a.IneligibilityReason = err.Error()

@@ -156,6 +156,13 @@ func testEscrowYieldsToIndexesAndConstraints(f escrowFixture) {
 		f.b.Expect("SELECT quantity FROM stock WHERE quantity = 5 AND quantity + 1 = 6 AND name = 'a'", "5")
 		f.a.MustRun("DROP INDEX dependent")
 	}
+	for _, wholeRow := range []string{"(to_jsonb(stock) ->> 'quantity')::int >= 0", "row_to_json(stock.*)::text <> ''"} {
+		f.expectLock(takeOne+" AND "+wholeRow, "row lock: WHERE has a condition on quantity that is no constant bound of an incremented column")
+		f.expectLock(takeOne+" RETURNING "+wholeRow, "row lock: RETURNING reads quantity")
+		f.a.MustRun("ALTER TABLE stock ADD CONSTRAINT whole_row CHECK (" + wholeRow + ")")
+		f.expectLock(takeOne, "row lock: a CHECK constraint on quantity is no constant bound")
+		f.a.MustRun("ALTER TABLE stock DROP CONSTRAINT whole_row")
+	}
 	f.a.MustRun("ALTER TABLE stock ADD CHECK (quantity + sold <= 5)")
 	f.expectLock(takeOne, "row lock: a CHECK constraint on quantity is no constant bound")
 }
