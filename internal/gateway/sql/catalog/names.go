@@ -158,6 +158,28 @@ func (c *Catalog) GetCreationSchema(schema string) (string, error) {
 	return EncodeSchemaName(schema), nil
 }
 
+// NameScope is all that binding reads of a catalog apart from its contents.
+type NameScope struct {
+	searchPath        []string
+	systemSchemaIndex int
+	// userID is 0 except in a catalog of the past, whose use of a name can depend on a schema that it lacks.
+	userID uint32
+}
+
+// GetNameScope returns what, together with Version, determines the meaning of a statement.
+func (c *Catalog) GetNameScope() NameScope {
+	scope := NameScope{searchPath: c.SearchPath, systemSchemaIndex: c.systemSchemaIndex}
+	if c.present != nil && c.user != nil {
+		scope.userID = c.user.ID
+	}
+	return scope
+}
+
+// IsEqual reports whether each name means the same in s and in other.
+func (s NameScope) IsEqual(other NameScope) bool {
+	return s.systemSchemaIndex == other.systemSchemaIndex && s.userID == other.userID && slices.Equal(s.searchPath, other.searchPath)
+}
+
 // SearchPathSetting is a value of the setting search_path.
 type SearchPathSetting struct {
 	Text string

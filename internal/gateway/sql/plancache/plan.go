@@ -19,7 +19,7 @@ type Plan[C comparable] struct {
 	Compiled C
 
 	catalogVersion uint64
-	searchPath     []string
+	nameScope      catalog.NameScope
 	declaredTypes  []types.Type
 	fixedLiterals  []fixedLiteral
 	// literalBytes bounds the size of the constants that the plan has taken from its text.
@@ -36,7 +36,7 @@ type Plan[C comparable] struct {
 
 // BuildPlan plans a statement without caching it.
 func (c *Cache[C]) BuildPlan(schema *catalog.Catalog, node *pg.Node, options planner.Options) (*Plan[C], error) {
-	plan := &Plan[C]{catalogVersion: schema.Version, searchPath: schema.SearchPath}
+	plan := &Plan[C]{catalogVersion: schema.Version, nameScope: schema.GetNameScope()}
 	// Specializations use the same estimates, so that they agree on the classes.
 	estimates := map[*catalog.Table]*catalog.Statistics{}
 	options.GetStatistics = func(table *catalog.Table) *catalog.Statistics {
@@ -76,7 +76,7 @@ func (c *Cache[C]) completePlan(plan *Plan[C], schema *catalog.Catalog, node *pg
 
 // IsCurrent reports whether the plan was made with schema and with the newest estimates.
 func (p *Plan[C]) IsCurrent(schema *catalog.Catalog) bool {
-	return p.catalogVersion == schema.Version && slices.Equal(p.searchPath, schema.SearchPath) && p.useEstimates()
+	return p.catalogVersion == schema.Version && p.nameScope.IsEqual(schema.GetNameScope()) && p.useEstimates()
 }
 
 // useEstimates keeps the estimates of the plan refreshed, and reports whether they are the newest.

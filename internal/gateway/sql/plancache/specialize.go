@@ -12,10 +12,9 @@ import (
 // maxSpecializationCount bounds the plans that one statement keeps for different classes of its values.
 const maxSpecializationCount = 64
 
-// specialization is the plan for the executions in which its Probes have classes.
+// specialization is the plan for the executions in which each of its Probes gives its Class.
 type specialization[C comparable] struct {
-	plan    *Plan[C]
-	classes []optimizer.ValueClass
+	plan *Plan[C]
 	// lastUse is the generation of the newest specializationSet in which an execution found it.
 	lastUse atomic.Int64
 }
@@ -49,16 +48,16 @@ func (n *decisionNode[C]) findChild(class optimizer.ValueClass) *decisionNode[C]
 
 // insert adds member below n, and reports false if its probes contradict those of the tree.
 func (n *decisionNode[C]) insert(member *specialization[C]) bool {
-	for i, class := range member.classes {
+	for i := range member.plan.Probes {
 		probe := &member.plan.Probes[i]
 		if n.member != nil || n.probe != nil && !n.probe.IsEqual(*probe) {
 			return false
 		}
 		n.probe = probe
-		if n.findChild(class) == nil {
-			n.children = append(n.children, &decisionNode[C]{class: class})
+		if n.findChild(probe.Class) == nil {
+			n.children = append(n.children, &decisionNode[C]{class: probe.Class})
 		}
-		n = n.findChild(class)
+		n = n.findChild(probe.Class)
 	}
 	if n.member != nil || n.probe != nil {
 		return false
@@ -90,9 +89,6 @@ func (p *Plan[C]) Specialize(ctx *expr.Context, memory expr.Memory) (*Plan[C], e
 		return nil, err
 	}
 	added := &specialization[C]{plan: plan}
-	for i := range plan.Probes {
-		added.classes = append(added.classes, plan.Probes[i].Classify(ctx))
-	}
 	// If another session came first, a later execution adds the plan.
 	if p.specializations.CompareAndSwap(known, known.withMember(added)) && p.owner != nil {
 		p.owner.updateCharge()

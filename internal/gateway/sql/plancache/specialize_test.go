@@ -76,3 +76,23 @@ func TestEveryCombinationOfOptionalFiltersGetsItsPlan(t *testing.T) {
 	require.NotSame(t, first, getPlan(1))
 	require.Equal(t, fullBytes, f.usedBytes)
 }
+
+// The compile function runs after the optimizer's probes, so it stands for a cancellation or any other change of their outcome.
+func TestPlanIsStoredUnderTheClassesThatItWasMadeFor(t *testing.T) {
+	const text = "SELECT * FROM orders WHERE status <> 'x' AND (%d = 0 OR status <> 'y')"
+	f, ctx := newFixture(t, 1<<20), &expr.Context{}
+	statements, err := f.Parse(nil, fmt.Sprintf(text, 0), unlimitedMemory{})
+	require.NoError(t, err)
+	general, err := statements[0].GetPlan(f.schema, nil, unlimitedMemory{})
+	require.NoError(t, err)
+	require.NoError(t, statements[0].AppendLiterals(general, ctx))
+	compile := f.compile
+	f.compile = func(statement *planner.Statement) (*planner.Statement, error) {
+		ctx.Parameters[1] = types.NewInt(1)
+		return compile(statement)
+	}
+	withoutFilter, err := general.Specialize(ctx, unlimitedMemory{})
+	require.NoError(t, err)
+	require.NotSame(t, withoutFilter, specialize(t, f, fmt.Sprintf(text, 1)))
+	require.Same(t, withoutFilter, specialize(t, f, fmt.Sprintf(text, 0)))
+}

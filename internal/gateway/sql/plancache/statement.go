@@ -172,12 +172,12 @@ func (s *Statement[C]) buildPlan(schema *catalog.Catalog, parameterTypes []types
 	plan.literalBytes = 2 * len(s.Text)
 	isParameter := make([]bool, t.endLiteral-t.firstLiteral)
 	for _, literal := range plan.Literals {
-		isParameter[literal.LiteralIndex-t.firstLiteral] = true
-		plan.literalBytes -= 2 * len(s.getLiteralText(literal.LiteralIndex))
+		isParameter[literal.LiteralIndex-t.firstLiteral] = !plan.FixedLiterals[literal.LiteralIndex]
 	}
-	plan.literalBytes = max(plan.literalBytes, 0)
 	for index := t.firstLiteral; index < t.endLiteral; index++ {
-		if !isParameter[index-t.firstLiteral] {
+		if isParameter[index-t.firstLiteral] {
+			plan.literalBytes -= 2 * len(s.getLiteralText(index))
+		} else {
 			plan.fixedLiterals = append(plan.fixedLiterals, fixedLiteral{index, strings.Clone(s.getLiteralText(index))})
 		}
 	}

@@ -54,6 +54,8 @@ type binder struct {
 	// quotedLiterals lets an input error point at the literal that it quotes.
 	quotedLiterals    []*pg.A_Const
 	literalParameters []LiteralParameter
+	// fixedLiterals becomes Statement.FixedLiterals.
+	fixedLiterals map[int]bool
 
 	// variant is expr.CurrentVariant except in a legacy definition.
 	variant expr.Variant
@@ -103,6 +105,7 @@ func newBinder(schema *catalog.Catalog, options Options) *binder {
 		collations:    map[expr.Expr]collation{},
 		locations:     map[*expr.Column]int32{},
 		subqueryNames: map[*pg.SubLink]string{},
+		fixedLiterals: map[int]bool{},
 	}
 }
 
@@ -181,6 +184,7 @@ func (b *binder) bindConstant(s *scope, node *pg.A_Const) (expr.Expr, error) {
 	if parameter := b.bindLiteral(s, node); parameter != nil {
 		return parameter, nil
 	}
+	b.fixLiteral(node)
 	switch value := node.Val.(type) {
 	case nil:
 		return expr.NewConstant(types.Null, types.Unknown), nil

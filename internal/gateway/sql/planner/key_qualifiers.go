@@ -80,13 +80,20 @@ func (known qualifiers) haveSameTarget(first, second proto.Message) bool {
 
 // areEqual compares two syntax trees apart from their locations and the qualifiers that are known to be equivalent.
 func (known qualifiers) areEqual(left, right *pg.Node) bool {
-	return areEqualMessages(left.ProtoReflect(), right.ProtoReflect(), known.haveSameTarget)
+	return areEqualMessages(left.ProtoReflect(), right.ProtoReflect(), known.haveSameTarget, false)
 }
 
 // areEqualWithoutQualifiers compares two syntax trees apart from their locations and all qualifiers.
 func areEqualWithoutQualifiers(left, right *pg.Node) bool {
-	return areEqualMessages(left.ProtoReflect(), right.ProtoReflect(), func(_, _ proto.Message) bool { return true })
+	return areEqualMessages(left.ProtoReflect(), right.ProtoReflect(), ignoreQualifiers, false)
 }
+
+// areEqualWithoutConstants is areEqualWithoutQualifiers apart from the values of constants too.
+func areEqualWithoutConstants(left, right *pg.Node) bool {
+	return areEqualMessages(left.ProtoReflect(), right.ProtoReflect(), ignoreQualifiers, true)
+}
+
+func ignoreQualifiers(_, _ proto.Message) bool { return true }
 
 // bindUnlessRepeated binds node in s. If node means the same as original, which is bound, it returns nil and leaves s unchanged.
 func (b *binder) bindUnlessRepeated(s *scope, node, original *pg.Node) (expr.Expr, error) {
@@ -103,6 +110,7 @@ func (b *binder) bindUnlessRepeated(s *scope, node, original *pg.Node) (expr.Exp
 		*s.block, *s.level, b.deferredColumns = block, level, deferredColumns
 	}
 	if node != original {
+		b.fixLiterals(node, original)
 		b.repetitions = append(b.repetitions, repetition{node, original})
 		b.qualifiers.recordRepetition(node, original)
 	}

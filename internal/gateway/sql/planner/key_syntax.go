@@ -35,7 +35,7 @@ type repeatedKey struct {
 // repetition is an occurrence of a repeatedKey that was not bound, and the one that was.
 type repetition struct{ node, original *pg.Node }
 
-func analyzeKeySyntax(node *pg.SelectStmt) (result keySyntax) {
+func (b *binder) analyzeKeySyntax(node *pg.SelectStmt) (result keySyntax) {
 	var keys []*pg.Node
 	for _, element := range node.GroupClause {
 		result.hasGroupingSets = result.hasGroupingSets || element.GetGroupingSet() != nil
@@ -48,7 +48,14 @@ func analyzeKeySyntax(node *pg.SelectStmt) (result keySyntax) {
 	}
 	clauses := slices.Concat(node.TargetList, node.GroupClause, node.DistinctClause, node.SortClause, []*pg.Node{node.HavingClause})
 	for _, key := range keys {
-		isRepetition := func(other *pg.Node) bool { return other != key && areEqualWithoutQualifiers(other, key) }
+		isRepetition := func(other *pg.Node) bool {
+			if other == key || !areEqualWithoutConstants(other, key) {
+				return false
+			}
+			// Whether other repeats key depends on the literals of both.
+			b.fixLiterals(other, key)
+			return areEqualWithoutQualifiers(other, key)
+		}
 		if containsNode(isSubqueryOrVolatile, key) && containsNode(isRepetition, clauses...) {
 			result.repeatedKeys = append(result.repeatedKeys, &repeatedKey{node: key})
 		}
@@ -103,7 +110,10 @@ func containsNode(matches func(*pg.Node) bool, roots ...*pg.Node) (isFound bool)
 }
 
 // areEqualMessages compares two syntax trees apart from their locations. haveSameTarget compares the qualifiers of names.
-func areEqualMessages(left, right protoreflect.Message, haveSameTarget func(first, second proto.Message) bool) bool {
+func areEqualMessages(left, right protoreflect.Message, haveSameTarget func(first, second proto.Message) bool, ignoresConstants bool) bool {
+	if _, isConstant := left.Interface().(*pg.A_Const); isConstant && ignoresConstants {
+		return true
+	}
 	if _, name := splitQualifier(left.Interface()); name != "" {
 		_, otherName := splitQualifier(right.Interface())
 		isSame := name == otherName && haveSameTarget(left.Interface(), right.Interface())
@@ -119,11 +129,11 @@ func areEqualMessages(left, right protoreflect.Message, haveSameTarget func(firs
 		case field.Message() == nil:
 			areEqual = first.Equal(second)
 		case !field.IsList():
-			areEqual = left.Has(field) && right.Has(field) && areEqualMessages(first.Message(), second.Message(), haveSameTarget)
+			areEqual = left.Has(field) && right.Has(field) && areEqualMessages(first.Message(), second.Message(), haveSameTarget, ignoresConstants)
 		default:
 			areEqual = first.List().Len() == second.List().Len()
 			for i := 0; areEqual && i < first.List().Len(); i++ {
-				areEqual = areEqualMessages(first.List().Get(i).Message(), second.List().Get(i).Message(), haveSameTarget)
+				areEqual = areEqualMessages(first.List().Get(i).Message(), second.List().Get(i).Message(), haveSameTarget, ignoresConstants)
 			}
 		}
 		return areEqual

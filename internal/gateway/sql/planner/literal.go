@@ -12,6 +12,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/setfunction"
+	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
 // LiteralParameter is a literal of the statement text that the plan reads as parameters.
@@ -148,6 +149,30 @@ func (b *binder) findLiteral(location int32) (index int, found bool) {
 		}
 		return cmp.Compare(literal.Start, location)
 	})
+}
+
+// fixLiteral records that the plan depends on the value of node, which may be nil.
+func (b *binder) fixLiteral(node *pg.A_Const) {
+	if len(b.options.Literals) == 0 || node == nil || node.Location < 0 {
+		return
+	}
+	start := node.Location
+	if b.options.Text[start] == '-' {
+		start++
+	}
+	if index, found := b.findLiteral(start); found {
+		b.fixedLiterals[index] = true
+	}
+}
+
+// fixLiterals calls fixLiteral for each constant in roots. It follows a comparison of their syntax.
+func (b *binder) fixLiterals(roots ...*pg.Node) {
+	for i := 0; i < len(roots) && len(b.options.Literals) > 0; i++ {
+		syntaxtree.Walk(roots[i], func(node *pg.Node) bool {
+			b.fixLiteral(node.GetAConst())
+			return true
+		})
+	}
 }
 
 // bindLiteral returns a parameter for node if it is a literal of the text, and otherwise nil. The grammar

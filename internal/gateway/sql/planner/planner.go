@@ -62,7 +62,7 @@ func Build(schema *catalog.Catalog, node *pg.Node, options Options) (*Statement,
 			return nil, sqlerror.Newf(pgerrcode.IndeterminateDatatype, "could not determine data type of parameter $%d", i+1)
 		}
 	}
-	statement.Literals = b.listLiteralParameters()
+	statement.Literals, statement.FixedLiterals = b.listLiteralParameters(), b.fixedLiterals
 	if len(statement.Literals) == 0 {
 		statement.ParameterTypes = b.parameters.Types
 	}

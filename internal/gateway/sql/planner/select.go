@@ -87,7 +87,7 @@ func (b *binder) bindSelectClauses(parent *scope, node *pg.SelectStmt) (*boundSe
 	if err != nil {
 		return nil, err
 	}
-	s.windowDefinitions, s.keySyntax = node.WindowClause, analyzeKeySyntax(node)
+	s.windowDefinitions, s.keySyntax = node.WindowClause, b.analyzeKeySyntax(node)
 	result := &boundSelect{scope: s}
 	switch {
 	case node.Op != pg.SetOperation_SETOP_NONE:

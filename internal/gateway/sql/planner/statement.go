@@ -34,6 +34,9 @@ type Statement struct {
 	ParameterTypes []types.Type
 	// Literals lists the literals that the plan reads as parameters, after those of ParameterTypes.
 	Literals []LiteralParameter
+	// FixedLiterals has indexes in Options.Literals. The plan depends on these values even if Literals lists them
+	// too, since a WITH query or a named window is bound at each use.
+	FixedLiterals map[int]bool
 	// Mutation is nil for a Select.
 	Mutation *Mutation
 	// Locks lists the tables of all locking clauses.

@@ -57,8 +57,6 @@ type optimizer struct {
 	storedRowCounts map[int]float64
 	// hasSeries reports that the length of a series can decide between lookups and a scan.
 	hasSeries bool
-	// classes has the outcome of each probe.
-	classes []ValueClass
 	// valuesOfArray has the skip scans, by the slots of their arrays.
 	valuesOfArray  map[int]*columnValues
 	indexViews     map[indexViewKey]*indexView

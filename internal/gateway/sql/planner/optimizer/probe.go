@@ -61,6 +61,8 @@ type Probe struct {
 	kind     probeKind
 	operands [2]expr.Expr
 	column   *catalog.ColumnStatistics
+	// Class is the outcome for which the plan was made.
+	Class ValueClass
 }
 
 // Classify returns the class of the operands in ctx.
@@ -188,15 +190,14 @@ func (o *optimizer) runProbe(probe Probe) ValueClass {
 		return probe.Classify(expr.NewPlanningContext())
 	}
 	if index := slices.IndexFunc(o.probes, probe.IsEqual); index >= 0 {
-		return o.classes[index]
+		return o.probes[index].Class
 	}
 	if len(o.probes) == maxProbeCount {
 		return classUnknown
 	}
-	class := classUnknown
 	if o.options.Values != nil {
-		class = probe.Classify(o.options.Values)
+		probe.Class = probe.Classify(o.options.Values)
 	}
-	o.probes, o.classes = append(o.probes, probe), append(o.classes, class)
-	return class
+	o.probes = append(o.probes, probe)
+	return probe.Class
 }

@@ -147,7 +147,7 @@ func (o *optimizer) estimateList(node *expr.Quantified, own logical.SlotSet) flo
 		return length / defaultDistinctCount
 	}
 	if column := o.findSkewedColumn(slot, node.Array.Type().Element()); column != nil {
-		if class := o.runProbe(Probe{probeList, [2]expr.Expr{node.Array}, column}); class != classUnknown {
+		if class := o.runProbe(Probe{kind: probeList, operands: [2]expr.Expr{node.Array}, column: column}); class != classUnknown {
 			return class.getFraction() + length*o.clampFraction(slot, column.GetRareFraction())
 		}
 	}
@@ -216,7 +216,7 @@ func (o *optimizer) estimateValue(slot int, value expr.Expr) (fraction float64, 
 	if column == nil {
 		return 0, false
 	}
-	class := o.runProbe(Probe{probeEquality, [2]expr.Expr{value}, column})
+	class := o.runProbe(Probe{kind: probeEquality, operands: [2]expr.Expr{value}, column: column})
 	if class == classRare {
 		return o.clampFraction(slot, column.GetRareFraction()), true
 	}
@@ -243,7 +243,7 @@ func (o *optimizer) estimateRange(slot int, bounds [2]expr.Expr) (fraction float
 			return 0, false
 		}
 	}
-	class := o.runProbe(Probe{probeRange, bounds, column})
+	class := o.runProbe(Probe{kind: probeRange, operands: bounds, column: column})
 	return o.clampFraction(slot, class.getFraction()), class != classUnknown
 }
 
