@@ -90,3 +90,39 @@ func TestReadTimeChecksPresentPrivileges(t *testing.T) {
 	admin.MustRun("REVOKE SELECT ON granted FROM auditor")
 	reader.Expect("SELECT count(*) FROM granted", "ERROR 42501")
 }
+
+func TestReadTimeGivesNoGrantOnReplacedView(t *testing.T) {
+	t.Parallel()
+	dsn := startClusterWithHistory(t).DSNs[0]
+	reader, admin := sqltest.Connect(t, dsn), sqltest.Connect(t, dsn)
+	admin.MustRun(`CREATE ROLE analyst; CREATE TABLE cards (number text); CREATE TABLE accounts (name text, secret text);
+		INSERT INTO cards VALUES ('private'); INSERT INTO accounts VALUES ('open', 'private');
+		CREATE VIEW replaced AS TABLE cards; CREATE VIEW nested AS TABLE replaced; CREATE VIEW masked AS SELECT secret FROM accounts;
+		CREATE VIEW swapped AS SELECT secret FROM accounts; CREATE VIEW repeated AS SELECT 'open'::text AS name FROM accounts;
+		CREATE VIEW renamed AS SELECT name FROM accounts; CREATE VIEW owned AS SELECT 'open'::text AS name; ALTER VIEW owned OWNER TO analyst`)
+	reader.MustRun(buildReadTimeStatement(admin))
+	admin.MustRun(`CREATE OR REPLACE VIEW replaced AS SELECT ''::text AS number; DROP TABLE cards;
+		CREATE OR REPLACE VIEW masked AS SELECT left(secret, 1) AS secret FROM accounts; CREATE OR REPLACE VIEW owned AS SELECT ''::text AS name;
+		ALTER TABLE accounts ADD note text; CREATE OR REPLACE VIEW repeated AS SELECT 'open'::text AS name FROM accounts;
+		ALTER TABLE accounts RENAME secret TO hidden; ALTER TABLE accounts RENAME name TO secret;
+		CREATE OR REPLACE VIEW swapped AS SELECT secret FROM accounts; ALTER VIEW renamed RENAME TO moved;
+		GRANT SELECT ON replaced, nested, masked, swapped, repeated, moved TO analyst`)
+	for _, name := range []string{"replaced", "nested", "masked", "swapped"} {
+		reader.Expect("RESET ROLE; TABLE "+name, "RESET\nprivate")
+		reader.Expect("SET ROLE analyst; TABLE "+name, "SET\nERROR 42501")
+	}
+	reader.Expect("SET ROLE analyst; TABLE repeated; TABLE renamed; TABLE owned", "SET\nopen\nopen\nopen")
+}
+
+func TestReadTimeFindsDroppedPublicSchema(t *testing.T) {
+	t.Parallel()
+	dsn := startClusterWithHistory(t).DSNs[0]
+	reader, admin := sqltest.Connect(t, dsn), sqltest.Connect(t, dsn)
+	admin.MustRun("CREATE ROLE analyst; CREATE TABLE orders (note text); INSERT INTO orders VALUES ('live'); GRANT SELECT ON orders TO analyst")
+	reader.MustRun(buildReadTimeStatement(admin))
+	admin.MustRun("ALTER SCHEMA public RENAME TO renamed")
+	reader.Expect("SET ROLE analyst; TABLE orders; RESET ROLE", "SET\nlive\nRESET")
+	admin.MustRun("DROP SCHEMA renamed CASCADE; CREATE SCHEMA public")
+	reader.Expect("TABLE orders; SELECT count(*) FROM pg_namespace WHERE nspname = 'public'", "live\n1")
+	reader.Expect("SET ROLE analyst; TABLE public.orders", "SET\nERROR 42501")
+}
