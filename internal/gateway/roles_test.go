@@ -85,3 +85,39 @@ func TestRolesLogInAndStayApart(t *testing.T) {
 		require.NotContains(t, string(log), "hunter")
 	}
 }
+
+func TestOnlySuperusersTurnForeignKeysOff(t *testing.T) {
+	t.Parallel()
+	dsns := sqltest.StartCluster(t).DSNs
+	location, err := url.Parse(dsns[1])
+	require.NoError(t, err)
+	location.User = url.UserPassword("loader", "secret")
+	administrator := sqltest.Connect(t, dsns[0])
+	administrator.MustRun(`CREATE USER loader SUPERUSER PASSWORD 'secret'; CREATE TABLE parents (id int PRIMARY KEY);
+		CREATE TABLE children (parent_id int REFERENCES parents); GRANT INSERT ON children TO loader`)
+	const setReplica, insertOrphan = "SET session_replication_role = replica", "INSERT INTO children VALUES (1)"
+	for _, text := range []string{
+		setReplica, "BEGIN; SET LOCAL SESSION_REPLICATION_ROLE = 'REPLICA'", "SELECT set_config('session_replication_role', 'replica', false)",
+		"DO $$ BEGIN " + setReplica + "; END $$", "ALTER ROLE loader " + setReplica, "ALTER ROLE ALL " + setReplica,
+	} {
+		administrator.MustRun("ALTER ROLE loader SUPERUSER")
+		demoted := sqltest.Connect(t, location.String())
+		administrator.MustRun("ALTER ROLE loader NOSUPERUSER")
+		require.Contains(t, demoted.Run(text), "ERROR 42501", text)
+		demoted.Expect("ROLLBACK; "+insertOrphan, "ROLLBACK\nERROR 23503")
+	}
+	_, err = pgconn.Connect(t.Context(), location.String()+"&session_replication_role=replica")
+	require.Equal(t, "42501", sqltest.GetCode(err))
+	promoted := sqltest.Connect(t, location.String())
+	administrator.MustRun("ALTER ROLE loader SUPERUSER")
+	promoted.Expect(setReplica, "SET")
+	administrator.MustRun("ALTER ROLE loader NOSUPERUSER")
+
+	for _, target := range []string{"ROLE loader", "DATABASE ordex"} {
+		administrator.MustRun("ALTER " + target + " " + setReplica)
+		sqltest.Connect(t, location.String()).MustRun("ALTER ROLE loader SET statement_timeout = '1h'")
+		sqltest.Connect(t, location.String()).Expect("RESET ALL; "+insertOrphan, "RESET\nINSERT 0 1")
+		administrator.MustRun("ALTER " + target + " RESET ALL")
+		sqltest.Connect(t, location.String()).Expect(insertOrphan, "ERROR 23503")
+	}
+}

@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 
@@ -10,6 +12,9 @@ import (
 
 // AdministratorName is the built-in superuser. Each gateway has its password in a file, so the catalog has none.
 const AdministratorName = "ordex"
+
+// The setting and the value that turn foreign keys off.
+const ReplicationRoleSetting, ReplicaValue = "session_replication_role", "replica"
 
 // Role is a user or a group.
 type Role struct {
@@ -25,6 +30,21 @@ type Role struct {
 	// Settings are the defaults of the role's sessions, by lower-case name.
 	Settings      map[string]string `json:"settings,omitempty"`
 	DefaultGrants []DefaultGrants   `json:"default_grants,omitempty"`
+	// IsReplicaAuthorized reports that a superuser has stored ReplicaValue in Settings. Release 0.4 lets a role store it for
+	// itself, and drops this field when it changes the role.
+	IsReplicaAuthorized bool `json:"replica_authorized,omitempty"`
+}
+
+// GetEffectiveSettings returns Settings without a value that needs a superuser, unless one has stored it or r is one.
+func (r *Role) GetEffectiveSettings() map[string]string {
+	if r.IsSuperuser || r.IsReplicaAuthorized {
+		return r.Settings
+	}
+	effective := maps.Clone(r.Settings)
+	maps.DeleteFunc(effective, func(name, value string) bool {
+		return strings.EqualFold(name, ReplicationRoleSetting) && value == ReplicaValue
+	})
+	return effective
 }
 
 // DefaultGrants are given to each entry of a kind that a role creates.

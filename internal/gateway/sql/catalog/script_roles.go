@@ -51,7 +51,7 @@ func (s *script) addRoleDefaults(object *Object) {
 	if role.CanCreateSchemas {
 		s.add(AfterTables, "%s%s", DatabaseGrantPrefix, name)
 	}
-	for _, setting := range slices.Sorted(maps.Keys(role.Settings)) {
+	for _, setting := range slices.Sorted(maps.Keys(role.GetEffectiveSettings())) {
 		s.add(AfterTables, "ALTER ROLE %s SET %s", name, FormatSetting(setting, role.Settings[setting]))
 	}
 	for _, defaults := range role.DefaultGrants {

@@ -144,6 +144,11 @@ func (s Statement) ChangeRoleSettings(node *pg.AlterRoleSetStmt) error {
 	}
 	return s.editRole(role.ID, func(next *catalog.Role) (err error) {
 		next.Settings, err = settings.ApplyToDefaults(next.Settings, node.Setstmt)
+		if err == nil && strings.EqualFold(node.Setstmt.Name, catalog.ReplicationRoleSetting) {
+			value := next.Settings[catalog.ReplicationRoleSetting]
+			err = settings.CheckPrivilege(node.Setstmt.Name, value, s.host.GetPrincipal().CheckSuperuser)
+			next.IsReplicaAuthorized = value == catalog.ReplicaValue
+		}
 		return err
 	})
 }

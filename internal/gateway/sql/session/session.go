@@ -59,7 +59,7 @@ type Session struct {
 
 // OpenSession returns a session of an allowed login, with the settings of the startup message. The caller must close it.
 func (e *Engine) OpenSession(client Client, login Login, clientAddress string, startupSettings map[string]string) (*Session, error) {
-	state, err := settings.NewSessionState(login.role, e.services.Client.IsStandby, login.databaseSettings, login.role.Role.Settings, startupSettings)
+	state, err := settings.NewSessionState(login.role, e.services.Client.IsStandby, login.databaseSettings, startupSettings)
 	if err != nil {
 		return nil, err
 	}
@@ -70,6 +70,7 @@ func (e *Engine) OpenSession(client Client, login Login, clientAddress string, s
 	s.transaction = transaction.New(&e.services, login.role.ID, state, &s.portals, s.sendNotice)
 	s.backend = e.registry.Add(wait.WithSuspendable(context.Background(), s.ticket), client, login.role, clientAddress, state.Current, s.transaction)
 	s.transaction.Open(s.backend.ProcessID)
+	state.CheckSuperuser = func(action string) error { return s.transaction.CheckSuperuser(s.getContext(), action) }
 	return s, nil
 }
 

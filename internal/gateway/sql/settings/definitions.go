@@ -99,7 +99,7 @@ var definitions = []definition{
 	{name: sessionUserSetting, isReported: true, apply: func(target *Values, value string) (string, error) {
 		return acceptOnly(target.values[sessionUserSetting])(target, value)
 	}},
-	{name: "session_replication_role", defaultValue: "origin", apply: applyReplicationRole},
+	{name: catalog.ReplicationRoleSetting, defaultValue: "origin", apply: applyReplicationRole},
 	{name: "standard_conforming_strings", defaultValue: "on", apply: acceptOnly("on"), isReported: true},
 	{name: "statement_timeout", defaultValue: "0", apply: func(target *Values, value string) (text string, err error) {
 		target.StatementTimeout, text, err = parseDuration(value)

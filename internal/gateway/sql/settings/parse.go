@@ -31,13 +31,10 @@ func acceptOnly(choices ...string) func(*Values, string) (string, error) {
 
 func applyReplicationRole(target *Values, value string) (string, error) {
 	value = strings.ToLower(value)
-	if !slices.Contains([]string{"origin", "replica", "local"}, value) {
+	if !slices.Contains([]string{"origin", catalog.ReplicaValue, "local"}, value) {
 		return "", sqlerror.Newf(pgerrcode.InvalidParameterValue, "expected origin, replica or local")
 	}
-	target.IsReplica = value == "replica"
-	if target.IsReplica && target.values[superuserSetting] == "off" {
-		return "", sqlerror.Newf(pgerrcode.InsufficientPrivilege, "only a superuser can set it")
-	}
+	target.IsReplica = value == catalog.ReplicaValue
 	return value, nil
 }
 

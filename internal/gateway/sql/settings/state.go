@@ -13,6 +13,8 @@ import (
 type State struct {
 	// Current has the values in effect: pending with the effects of SET LOCAL.
 	Current *Values
+	// CheckSuperuser tests the current role before Set gives a value that needs one. If it is nil, every value is allowed.
+	CheckSuperuser func(action string) error
 	// initial is what RESET restores, committed what a rollback restores, and pending what a commit keeps.
 	initial, committed, pending *Values
 	// reported is what the client last received.
@@ -30,12 +32,19 @@ func NewState(layers ...map[string]string) (*State, error) {
 	return newState(new(*defaultValues), layers)
 }
 
-// NewSessionState is NewState for a role that has logged in.
-func NewSessionState(role *catalog.Object, isStandby func() bool, layers ...map[string]string) (*State, error) {
+// NewSessionState is NewState for a role that has logged in. The privilege for a default was checked when it was stored.
+func NewSessionState(role *catalog.Object, isStandby func() bool, databaseSettings, startupSettings map[string]string) (*State, error) {
+	principal := catalog.Principal{IsSuperuser: role.Role.IsSuperuser}
+	for name, value := range startupSettings {
+		// newState applies the name in lower case.
+		if err := CheckPrivilege(strings.ToLower(name), value, principal.CheckSuperuser); err != nil {
+			return nil, err
+		}
+	}
 	initial := *defaultValues
 	initial.isStandby = isStandby
 	initial.values = map[string]string{sessionUserSetting: role.Name, superuserSetting: formatBoolean(role.Role.IsSuperuser)}
-	return newState(&initial, layers)
+	return newState(&initial, []map[string]string{databaseSettings, role.Role.GetEffectiveSettings(), startupSettings})
 }
 
 func newState(initial *Values, layers []map[string]string) (*State, error) {
@@ -62,8 +71,21 @@ func newState(initial *Values, layers []map[string]string) (*State, error) {
 	return &State{initial: initial, committed: initial, pending: initial, Current: initial}, nil
 }
 
+// CheckPrivilege calls checkSuperuser if only a superuser may give the setting the value.
+func CheckPrivilege(name, value string, checkSuperuser func(action string) error) error {
+	if !strings.EqualFold(name, catalog.ReplicationRoleSetting) || strings.ToLower(value) != catalog.ReplicaValue {
+		return nil
+	}
+	return checkSuperuser(`set parameter "` + catalog.ReplicationRoleSetting + `"`)
+}
+
 // Set changes a setting for the session or, if isLocal is set, for the transaction.
 func (s *State) Set(name, value string, isLocal bool) error {
+	if s.CheckSuperuser != nil {
+		if err := CheckPrivilege(name, value, s.CheckSuperuser); err != nil {
+			return err
+		}
+	}
 	if err := s.setValue(name, value, isLocal); err != nil || !strings.EqualFold(name, sessionUserSetting) {
 		return err
 	}

@@ -104,7 +104,7 @@ func (s *Values) withValue(name, value string) (*Values, error) {
 	if err != nil {
 		cause := sqlerror.Convert(err)
 		code := pgerrcode.InvalidParameterValue
-		if cause.Code == pgerrcode.FeatureNotSupported || cause.Code == pgerrcode.InsufficientPrivilege {
+		if cause.Code == pgerrcode.FeatureNotSupported {
 			code = cause.Code
 		}
 		return nil, sqlerror.Newf(code, `invalid value for parameter "%s": "%s"`, setting.name, value).WithDetail(cause.Message)
