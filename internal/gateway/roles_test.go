@@ -66,6 +66,9 @@ func TestRolesLogInAndStayApart(t *testing.T) {
 	member.Expect("CREATE SCHEMA mine", "ERROR 42501")
 	administrator.MustRun("ALTER ROLE dashboard RESET role")
 
+	administrator.MustRun("DO $$ DECLARE p text := 'hunter1'; BEGIN EXECUTE format('ALTER ROLE staff PASSWORD %L', p); END $$")
+	administrator.Expect("CREATE SUBSCRIPTION s CONNECTION 'password=hunter4' PUBLICATION p", "ERROR 0A000")
+
 	// A change on one gateway applies to the next statement on another.
 	administrator.MustRun("GRANT SELECT ON cards TO dashboard")
 	dashboard.Expect("PREPARE numbers AS SELECT number FROM cards; EXECUTE numbers", "PREPARE\n4111")

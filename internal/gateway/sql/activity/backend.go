@@ -73,7 +73,9 @@ func (b *Backend) GetContext() context.Context { return b.ctx }
 func (b *Backend) GetStartTime() time.Time { return b.startTime }
 
 // GetText returns the start of the latest statement's text, without a password.
-func (b *Backend) GetText() string { return password.Redact(truncateText(b.text)) }
+func (b *Backend) GetText() string {
+	return password.Redact(password.Truncate(b.text, maxReportedTextBytes))
+}
 
 // BeginStatement makes the session cancelable until EndStatement.
 func (b *Backend) BeginStatement(text string, values *settings.Values) {
@@ -101,19 +103,12 @@ func (b *Backend) EndStatement() {
 	defer b.mutex.Unlock()
 	b.isRunning, b.lockWaits = false, nil
 	if len(b.text) > maxReportedTextBytes {
-		b.text = truncateText(b.text)
+		b.text = password.Truncate(b.text, maxReportedTextBytes)
 	}
 	if b.ctx.Err() != nil {
 		b.ctx, b.cancel = context.WithCancelCause(b.sessionContext)
 		b.connection.SetInterrupted(false)
 	}
-}
-
-func truncateText(text string) string {
-	if len(text) <= maxReportedTextBytes {
-		return strings.ToValidUTF8(text, "")
-	}
-	return strings.Clone(strings.ToValidUTF8(text[:maxReportedTextBytes], ""))
 }
 
 // Cancel ends the running statement, if there is one, with cause. Any goroutine may call it.

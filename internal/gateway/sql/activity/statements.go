@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/gateway/sql/password"
 )
 
 // StatementCounters counts the successful executions of one statement on this gateway.
@@ -54,7 +55,7 @@ func (r *Registry) FindCounters(normalizedText string) *StatementCounters {
 	if table.byID == nil || len(table.byID) == metapb.MaxStatementCount {
 		table.keepLongest(metapb.MaxStatementCount / 2)
 	}
-	table.byID[queryID] = &StatementCounters{queryID: queryID, query: strings.Clone(truncateText(normalizedText))}
+	table.byID[queryID] = &StatementCounters{queryID: queryID, query: strings.Clone(password.Truncate(normalizedText, maxReportedTextBytes))}
 	return table.byID[queryID]
 }
 

@@ -26,8 +26,6 @@ const (
 var (
 	verifierPattern = regexp.MustCompile(`^` + Mechanism + `\$([1-9]\d{0,8}):([^$]+)\$([^:]{44}):(.{44})$`)
 	md5Pattern      = regexp.MustCompile(`^md5[0-9a-f]{32}$`)
-	// secretPattern needs no parser, so it also matches a statement with a syntax error.
-	secretPattern = regexp.MustCompile(`(?is)\b(?:create|alter)\b.*?\b(?:role|user|group)\b.*?\bpassword\b`)
 )
 
 // NewCredentials derives the keys of plaintext with a new salt.
@@ -70,12 +68,4 @@ func ParseVerifier(text string) (credentials scram.StoredCredentials, isValid bo
 	credentials.Salt = string(decode(fields[2]))
 	credentials.StoredKey, credentials.ServerKey = decode(fields[3]), decode(fields[4])
 	return credentials, isValid
-}
-
-// Redact cuts SQL text off before the password of a role.
-func Redact(text string) string {
-	if match := secretPattern.FindStringIndex(text); match != nil {
-		return text[:match[1]] + " ..."
-	}
-	return text
 }
