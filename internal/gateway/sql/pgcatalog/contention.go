@@ -40,7 +40,7 @@ func (o *Objects) describeKey(ctx *expr.Context, key []byte) (table *catalog.Tab
 		if index = table.FindIndexByID(encoding.GetIndexID(key)); index == nil {
 			continue
 		}
-		if len(key) > encoding.IndexIDLength && source.GetPrincipal().HasAny(table, catalog.Select) {
+		if len(key) > encoding.IndexIDLength && o.catalog.CheckAccess(source.GetPrincipal(), numbered.entry, catalog.Select) == nil {
 			text = types.NewText(source.FormatKey(table, index, key))
 		}
 		return table, index, text

@@ -33,6 +33,8 @@ func TestContendedKeysAreListed(t *testing.T) {
 	f.c.Expect("SELECT ordex_contention_reset()", "ERROR 42501")
 	f.a.MustRun("GRANT SELECT ON stock TO observer")
 	f.c.Expect(listKeys, expected)
+	f.a.MustRun("REVOKE USAGE ON SCHEMA public FROM PUBLIC")
+	f.c.Expect("SELECT count(*), count(key) FROM ordex_contention", "2|0")
 	f.a.MustRun("SELECT ordex_contention_reset()")
 	f.b.Expect(listKeys, "")
 }

@@ -1,7 +1,10 @@
 package transaction_test
 
 import (
+	"fmt"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/testing/clustertest"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
@@ -125,4 +128,19 @@ func TestReadTimeFindsDroppedPublicSchema(t *testing.T) {
 	admin.MustRun("DROP SCHEMA renamed CASCADE; CREATE SCHEMA public")
 	reader.Expect("TABLE orders; SELECT count(*) FROM pg_namespace WHERE nspname = 'public'", "live\n1")
 	reader.Expect("SET ROLE analyst; TABLE public.orders", "SET\nERROR 42501")
+}
+
+func TestSnapshotThatWasNeverExportedIsRefused(t *testing.T) {
+	t.Parallel()
+	dsn := startClusterWithHistory(t).DSNs[0]
+	exporter, importer := sqltest.Connect(t, dsn), sqltest.Connect(t, dsn)
+	exporter.MustRun("CREATE TABLE items (id int)")
+	exporter.MustRun("INSERT INTO items VALUES (1)")
+	exporter.MustRun("BEGIN")
+	var checksum, timestamp uint64
+	_, err := fmt.Sscanf(exporter.MustRun("SELECT pg_export_snapshot()"), "%X-%X-1", &checksum, &timestamp)
+	require.NoError(t, err)
+	const importSnapshot = "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '%08X-%08X-1'; ROLLBACK"
+	importer.Expect(fmt.Sprintf(importSnapshot, checksum, timestamp), "BEGIN\nSET\nROLLBACK")
+	importer.Expect(fmt.Sprintf(importSnapshot, checksum, timestamp-1), "BEGIN\nERROR 42704")
 }

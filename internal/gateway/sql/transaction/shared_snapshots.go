@@ -2,6 +2,8 @@ package transaction
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -9,11 +11,12 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 )
 
 const (
-	// snapshotNameFormat takes a part of the cluster's ID, and a timestamp.
+	// snapshotNameFormat takes a checksum and a timestamp.
 	snapshotNameFormat = "%08X-%08X-1"
 	// exportPinDelay keeps an exported snapshot after its transaction, until the heartbeats of the importers have pinned it.
 	exportPinDelay = 5 * metapb.HeartbeatInterval
@@ -36,9 +39,16 @@ func (t *Transaction) ExportSnapshot(ctx context.Context) (name string, err erro
 	return t.FormatSnapshotName(t.reader.Snapshot().Timestamp), nil
 }
 
-// FormatSnapshotName returns the argument of ImportSnapshot for timestamp.
+// FormatSnapshotName returns the argument of ImportSnapshot for timestamp. Its checksum covers the cluster's ID, so no other
+// name follows from it. The gateways of release 0.4 expect a part of that ID instead.
 func (t *Transaction) FormatSnapshotName(timestamp uint64) string {
-	return fmt.Sprintf(snapshotNameFormat, uint32(t.services.Client.Node.ClusterID()), timestamp)
+	node := t.services.Client.Node
+	checksum := uint32(node.ClusterID())
+	if node.GetClusterVersion() >= version.Correctness {
+		digest := sha256.Sum256(fmt.Appendf(nil, "%d %d", uint64(node.ClusterID()), timestamp))
+		checksum = binary.BigEndian.Uint32(digest[:])
+	}
+	return fmt.Sprintf(snapshotNameFormat, checksum, timestamp)
 }
 
 // ReleaseExportedSnapshot ends a reader whose snapshot other sessions may have imported.
