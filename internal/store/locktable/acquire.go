@@ -372,7 +372,7 @@ func passesProgram(program, key, value []byte) bool {
 	return isMatch && err == nil
 }
 
-// lockReferences reports whether it has locked all referenced keys.
+// lockReferences reports whether it has locked all referenced keys. It releases none, since a write of the request may have the same lock.
 func (a *acquisition) lockReferences() (bool, error) {
 	for _, key := range a.ReferencedKeys {
 		write := storepb.Write{Kind: storepb.LockKeyShare, Key: key}
@@ -381,7 +381,6 @@ func (a *acquisition) lockReferences() (bool, error) {
 			return false, err
 		}
 		if !result.exists() || result.state.OwnWrite == 0 && result.state.Timestamp > a.ReadTimestamp {
-			a.unlock(write)
 			return false, nil
 		}
 	}

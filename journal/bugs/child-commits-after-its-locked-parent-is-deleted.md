@@ -1,0 +1,11 @@
+# A child committed after its locked parent was deleted
+
+- **Found by:** An independent tester of transactions (a model).
+- **Symptom:** `INSERT INTO child SELECT ... FROM parent FOR KEY SHARE` held no lock of a parent that had been updated since the snapshot. A
+  deletion of the parent and the insert both committed.
+- **Cause:** One lock request had the parent's key twice: as the statement's lock and as a referenced key. The leader gave up the reference
+  for its newer version, and removed the lock that both shared.
+- **Fix:** The leader releases no lock of a referenced key. The other releases of a request concern its only key, or a key that it could not
+  have locked before.
+- **Test:** `a parent that the statement locks stays locked ...` in `sql/transaction/testdata/foreign_keys.txt`.
+- **Cost:** None.
