@@ -292,7 +292,7 @@ func (a *acquisition) lockInOrder(writes []storepb.Write) (*storepb.Outcome, err
 		// A holder that has only locked the key cannot remove a duplicate.
 		if err == nil && mustWait && isInsert && !result.hasWrite {
 			result.state, err = a.reader.ReadKey(write.Key, true)
-			mustWait = !result.exists()
+			mustWait = !result.exists() || findBlockers(listSpilledHolders(result.state), a.Transaction.Id, write.Kind).hasWrite
 		}
 		if err == nil && mustWait {
 			result, err = a.waitAndLock(write, isInsert)

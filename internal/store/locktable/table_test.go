@@ -124,6 +124,16 @@ func (f *fixture) admit(transactionID uint64, keyID byte, value string, options 
 	return admission, refusal.GetCode()
 }
 
+// commitRow commits a write of a key at timestamp 1.
+func (f *fixture) commitRow(transactionID uint64, keyID byte) {
+	admission, _ := f.admit(transactionID, keyID, "value", &storepb.PrepareRequest{})
+	f.applyLog()
+	admission.End()
+	f.Release([]*storepb.Resolution{{TransactionId: transactionID, CommitTimestamp: 1}})
+	time.Sleep(2 * resolveDelay)
+	f.applyLog()
+}
+
 const (
 	codeOK      = storepb.Code_CODE_OK
 	codeBlocked = storepb.Code_CODE_BLOCKED
@@ -314,5 +324,19 @@ func TestWaiterKeepsItsPositionBetweenRequests(t *testing.T) {
 		// Neither 3 nor 4 repeats its request.
 		time.Sleep(2 * positionTimeout)
 		acquireAfterWait(5, codeOK)
+	})
+}
+
+func TestInsertWaitsForASpilledWriteOfALockedKey(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.commitRow(1, 1)
+		lock, insert := newRequest(2, 1, storepb.LockUpdate, 1), newRequest(3, 1, storepb.Insert, 1)
+		lock.ReadTimestamp, insert.ReadTimestamp = math.MaxUint64, math.MaxUint64
+		f.acquire(lock, codeOK)
+		f.acquire(insert, storepb.Code_CODE_DUPLICATE_KEY)
+		admission, _ := f.admit(2, 1, "value", &storepb.PrepareRequest{MustSpill: true})
+		f.applyLog()
+		admission.End()
+		f.acquire(insert, codeBlocked)
 	})
 }
