@@ -70,9 +70,10 @@ func (t *Transaction) LogDeferredWrites(ctx context.Context) error {
 	statement := Statement{IsPlainInsert: true, LockTimeout: t.statement.LockTimeout, readTimestamp: math.MaxUint64}
 	buffer := writeBuffer{data: t.deferred.data, writes: slices.Clone(t.deferred.writes)}
 	err := buffer.sortAndCollapse(combineStatementKinds)
-	// Only an index build can have added a key since its lock, and that validates the index itself.
+	// Only an index build can have added a key since its lock, and that validates the index itself. A PutNew would overlook
+	// the transaction's own spilled deletion of the key.
 	for index := range buffer.writes {
-		if write := &buffer.writes[index]; write.kind == storepb.Insert {
+		if write := &buffer.writes[index]; write.kind == storepb.Insert && !t.mayHaveIntent(buffer.getKey(write)) {
 			write.kind = storepb.PutNew
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metaclient"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/gateway/kv/read"
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
@@ -19,6 +20,11 @@ func (t *Transaction) GetVisibleSequence() (transactionID uint64, sequence uint3
 // HasVisibleWrites implements read.Transaction.
 func (t *Transaction) HasVisibleWrites(indexID uint32, prefixHash uint64) bool {
 	return t.visibleSequence > 0 && t.footprint.MayContain(indexID, prefixHash)
+}
+
+// mayHaveIntent is HasVisibleWrites for one key.
+func (t *Transaction) mayHaveIntent(key []byte) bool {
+	return t.HasVisibleWrites(encoding.GetIndexID(key), encoding.HashPrefix(key))
 }
 
 // CheckStillPending returns nil if every intent of the transaction existed at the time of the call:

@@ -5,7 +5,6 @@ import (
 	"context"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
-	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
 // maxLockedRowBytes bounds the reply of LockRow, which no query reserves. A larger row is read at the snapshot.
@@ -34,7 +33,7 @@ func (t *Transaction) LockRow(ctx context.Context, key, program []byte) (*storep
 	case t.lockedRow.LockedRow != nil:
 	case t.statement.EscrowUpdate != nil:
 		err = t.reserveRow(ctx, key, program)
-	case !t.HasVisibleWrites(encoding.GetIndexID(key), encoding.HashPrefix(key)) && !t.HasDeferredUpdate(key, nil):
+	case !t.mayHaveIntent(key) && !t.HasDeferredUpdate(key, nil):
 		err = t.acquireRow(ctx, t.statement.SingleRowKind, key, &storepb.RowRead{Program: program})
 	}
 	if err != nil {
