@@ -8,11 +8,14 @@ import (
 )
 
 // readFromTransaction settles the points that have a deferred write. It returns batchDeferred unless the batch has to wait for t.
+//
+// The lock of such a write may have been lost, and a later snapshot may then include the commit of its next holder. The flush finds that out.
 func (b *Batch) readFromTransaction(t Transaction) batchState {
+	mayBeOutdated := b.reader.IsTentative() || b.reader.snapshot.Timestamp > t.GetLockedSnapshot()
 	for index := range b.items {
 		start, end := b.GetItem(index)
 		write, isFound := t.FindDeferredWrite(start, end)
-		if isFound && (end != nil || !b.settleLocally(index, write.Kind != storepb.Delete, write.Value)) {
+		if isFound && (mayBeOutdated || end != nil || !b.settleLocally(index, write.Kind != storepb.Delete, write.Value)) {
 			return batchAwaitingFlush
 		}
 	}

@@ -18,6 +18,8 @@ type Transaction interface {
 	HasVisibleWrites(indexID uint32, prefixHash uint64) bool
 	// FindDeferredWrite returns the newest write that the stores lack of the point start if end is nil, and otherwise any in [start, end).
 	FindDeferredWrite(start, end []byte) (write storepb.Write, isFound bool)
+	// GetLockedSnapshot returns a timestamp up to which no other transaction has changed the key of a deferred write since its lock.
+	GetLockedSnapshot() uint64
 	// HasDeferredUpdate is FindDeferredWrite for escrow updates, which only a store can apply to the row of a snapshot.
 	HasDeferredUpdate(start, end []byte) bool
 	// LogDeferredWrites sends those writes to the stores.

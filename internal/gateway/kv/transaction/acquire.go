@@ -37,7 +37,7 @@ func (t *Transaction) acquireStatement(ctx context.Context, referencedKeys [][]b
 			requests, err = f.acquire(ctx, writes, references)
 			hasReferences = buffer.addReferenceLocks(requests) && hasReferences
 		}
-		if err := t.chooseError(err, duplicate); err != nil {
+		if err := t.chooseError(ctx, err, duplicate); err != nil {
 			return false, err
 		}
 	}
@@ -58,10 +58,10 @@ func (b *writeBuffer) addReferenceLocks(requests []*writeRequest) bool {
 }
 
 // chooseError ranks a duplicate of a deferred write, which may be nil, as a store would.
-func (t *Transaction) chooseError(err error, duplicate *KeyExistsError) error {
+func (t *Transaction) chooseError(ctx context.Context, err error, duplicate *KeyExistsError) error {
 	other, isDuplicate := errors.AsType[*KeyExistsError](err)
 	if duplicate != nil && !t.hasConflict.Load() && (err == nil || isDuplicate && bytes.Compare(duplicate.Key, other.Key) < 0) {
-		return duplicate
+		return cmp.Or(t.confirmDeferredWrites(ctx), error(duplicate))
 	}
 	return err
 }

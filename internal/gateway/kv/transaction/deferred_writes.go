@@ -60,6 +60,17 @@ func (t *Transaction) FindDeferredWrite(start, end []byte) (write storepb.Write,
 	return storepb.Write{Kind: found.kind, Key: t.deferred.getKey(found), Value: t.deferred.getValue(found)}, true
 }
 
+// GetLockedSnapshot implements read.Transaction.
+func (t *Transaction) GetLockedSnapshot() uint64 { return t.lockedSnapshot }
+
+// confirmDeferredWrites returns nil if the deferred writes have kept their locks so far.
+func (t *Transaction) confirmDeferredWrites(ctx context.Context) error {
+	if err := t.LogDeferredWrites(ctx); err != nil {
+		return err
+	}
+	return t.CheckStillPending()
+}
+
 // LogDeferredWrites prepares the writes and locks of the finished statements under a new sequence. A rollback to an
 // earlier savepoint undoes all of that flush, and defers the savepoint's writes again. The leaders still hold their locks.
 func (t *Transaction) LogDeferredWrites(ctx context.Context) error {

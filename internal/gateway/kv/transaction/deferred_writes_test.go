@@ -39,6 +39,7 @@ func TestDeferredWrites(t *testing.T) {
 	t.Run("RowOfUndecidedWriterIsNotStale", f.testRowOfUndecidedWriter)
 	t.Run("RowOfDeposedLeaderIsIgnored", f.testDeposedLeader)
 	t.Run("LostLocksFailTheCommit", f.testLostLocks)
+	t.Run("WriteWithoutItsLockGivesNoAnswer", f.testWriteWithLostLock)
 	t.Run("LostLockOfMovedKeyFailsTheCommit", f.testLostLockOfMovedKey)
 	t.Run("MoveWaitsForLocks", f.testMoveWaitsForLocks)
 	t.Run("LocksOutlastPlannedRestarts", f.testPlannedRestarts)
@@ -278,6 +279,30 @@ func (f writeFixture) testLostLocks(t *testing.T) {
 		kvtest.RequireCode(t, pgerrcode.SerializationFailure, writes.Commit(t.Context()))
 		writes.RollbackAndWait()
 		kvtest.RequireValues(t, kvtest.BeginReader(t, f.client), []string{"old", "old"}, locked, written)
+	}
+}
+
+func (f writeFixture) testWriteWithLostLock(t *testing.T) {
+	for _, useWrite := range []func(reader *kv.Reader, writes *kv.Transaction, key []byte) error{
+		func(reader *kv.Reader, _ *kv.Transaction, key []byte) error {
+			_, err := kvtest.ReadValues(t.Context(), reader, key)
+			return err
+		},
+		func(_ *kv.Reader, writes *kv.Transaction, key []byte) error {
+			writes.BeginStatement(readCommitted)
+			writes.Insert(key, []byte("new"))
+			return writes.EndStatement(t.Context())
+		},
+	} {
+		key, _ := f.createRows(t)
+		reader := kvtest.BeginReader(t, f.client)
+		writes := f.client.BeginTransaction(reader)
+		writes.Put(key, []byte("stale"))
+		require.NoError(t, writes.EndStatement(t.Context()))
+		writes.LoseLocks(t, key)
+		require.NoError(t, kvtest.CommitWrites(t.Context(), f.client, func(w *kv.Transaction) { w.Delete(key) }))
+		require.NoError(t, reader.Begin(t.Context()))
+		kvtest.RequireCode(t, pgerrcode.SerializationFailure, useWrite(reader, writes, key))
 	}
 }
 

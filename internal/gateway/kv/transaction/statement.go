@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -159,6 +160,7 @@ func (t *Transaction) sendStatement(ctx context.Context, referencedKeys [][]byte
 	case !isDeferred:
 		return hasReferences, t.flushAll(ctx)
 	}
+	t.lockedSnapshot = cmp.Or(t.lockedSnapshot, t.reader.Snapshot().Timestamp)
 	t.deferred.addAll(&t.buffers[flushNoWaitLocks])
 	t.deferred.addAll(&t.buffers[flushWrites])
 	return hasReferences, nil

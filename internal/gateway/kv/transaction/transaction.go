@@ -45,6 +45,8 @@ type Transaction struct {
 	buffers  bufferSet
 	deferred writeBuffer
 	escrow   escrowUpdates
+	// lockedSnapshot is the snapshot of the first statement whose writes were deferred, or 0.
+	lockedSnapshot uint64
 	// acquiredKeyCount counts toward maxAcquiredKeyCount.
 	acquiredKeyCount  int
 	areLockTablesFull atomic.Bool
