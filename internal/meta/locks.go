@@ -30,7 +30,9 @@ func (l *leader) confirmStatuses(ctx context.Context, request *metapb.StatusRequ
 	if err := l.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}
-	return l.machine.GetStatuses(request.Transactions), nil
+	reply := l.machine.GetStatuses(request.Transactions)
+	reply.Refusal = l.machine.CheckPreconditions(request.Preconditions)
+	return reply, nil
 }
 
 func (l *leader) waitForLock(ctx context.Context, request *metapb.LockWaitRequest) (*metapb.LockWaitReply, error) {

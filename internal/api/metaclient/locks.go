@@ -58,6 +58,13 @@ func (c *Client) ConfirmStatuses(ctx context.Context, transactions []*metapb.Tra
 	return reply, c.callProto(ctx, metapb.MethodConfirmStatuses, queryProbeDelay, &metapb.StatusRequest{Transactions: transactions}, reply)
 }
 
+// CheckPreconditions returns the refusal that a commit with preconditions would get for them, or nil. It logs nothing.
+func (c *Client) CheckPreconditions(ctx context.Context, preconditions []*metapb.Precondition) (*metapb.CommitResult, error) {
+	reply := &metapb.StatusReply{}
+	err := c.callProto(ctx, metapb.MethodConfirmStatuses, queryProbeDelay, &metapb.StatusRequest{Preconditions: preconditions}, reply)
+	return reply.Refusal, err
+}
+
 // WaitForObjectLock waits for the lock of tables or sequences, for a fraction of a second at most unless a gateway is slow.
 func (c *Client) WaitForObjectLock(ctx context.Context, request *metapb.ObjectLockWaitRequest) (*metapb.ObjectLockWaitReply, error) {
 	reply := &metapb.ObjectLockWaitReply{}

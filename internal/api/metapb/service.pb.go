@@ -180,7 +180,9 @@ type StatusRequest struct {
 	// timestamp is the reader's snapshot.
 	Timestamp uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// group_ids selects StatusReply.required. From cluster version 4 on.
-	GroupIds      []uint32 `protobuf:"varint,3,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	GroupIds []uint32 `protobuf:"varint,3,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	// ConfirmStatuses also checks the preconditions, as for a commit. A leader of release 0.4 ignores them.
+	Preconditions []*Precondition `protobuf:"bytes,4,rep,name=preconditions,proto3" json:"preconditions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -236,6 +238,13 @@ func (x *StatusRequest) GetGroupIds() []uint32 {
 	return nil
 }
 
+func (x *StatusRequest) GetPreconditions() []*Precondition {
+	if x != nil {
+		return x.Preconditions
+	}
+	return nil
+}
+
 // StatusReply has one status per transaction. COMMITTED and ABORTED are final. PENDING means
 // "invisible" to readers at timestamps in [gc_watermark, timestamp], and says nothing to others (I5).
 type StatusReply struct {
@@ -247,8 +256,10 @@ type StatusReply struct {
 	// Both fields exist from cluster version 4 on.
 	RecordWatermark uint64      `protobuf:"varint,4,opt,name=record_watermark,json=recordWatermark,proto3" json:"record_watermark,omitempty"`
 	Required        []*Position `protobuf:"bytes,5,rep,name=required,proto3" json:"required,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// refusal is set if one of StatusRequest.preconditions does not hold.
+	Refusal       *CommitResult `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusReply) Reset() {
@@ -312,6 +323,13 @@ func (x *StatusReply) GetRecordWatermark() uint64 {
 func (x *StatusReply) GetRequired() []*Position {
 	if x != nil {
 		return x.Required
+	}
+	return nil
+}
+
+func (x *StatusReply) GetRefusal() *CommitResult {
+	if x != nil {
+		return x.Refusal
 	}
 	return nil
 }
@@ -2078,17 +2096,19 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\fAbortRequest\x12>\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x1a.ordex.meta.TransactionRefR\ftransactions\x12%\n" +
 	"\x0eonly_abandoned\x18\x02 \x01(\bR\ronlyAbandoned\x12\x1e\n" +
-	"\vis_by_owner\x18\x03 \x01(\bR\tisByOwner\"\x8a\x01\n" +
+	"\vis_by_owner\x18\x03 \x01(\bR\tisByOwner\"\xca\x01\n" +
 	"\rStatusRequest\x12>\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x1a.ordex.meta.TransactionRefR\ftransactions\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x1b\n" +
-	"\tgroup_ids\x18\x03 \x03(\rR\bgroupIds\"\xe6\x01\n" +
+	"\tgroup_ids\x18\x03 \x03(\rR\bgroupIds\x12>\n" +
+	"\rpreconditions\x18\x04 \x03(\v2\x18.ordex.meta.PreconditionR\rpreconditions\"\x9a\x02\n" +
 	"\vStatusReply\x129\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x1d.ordex.meta.TransactionStatusR\bstatuses\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12!\n" +
 	"\fgc_watermark\x18\x03 \x01(\x04R\vgcWatermark\x12)\n" +
 	"\x10record_watermark\x18\x04 \x01(\x04R\x0frecordWatermark\x120\n" +
-	"\brequired\x18\x05 \x03(\v2\x14.ordex.meta.PositionR\brequired\"T\n" +
+	"\brequired\x18\x05 \x03(\v2\x14.ordex.meta.PositionR\brequired\x122\n" +
+	"\arefusal\x18\x06 \x01(\v2\x18.ordex.meta.CommitResultR\arefusal\"T\n" +
 	"\x0eCounterRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x18\n" +
@@ -2298,55 +2318,58 @@ var file_internal_api_metapb_service_proto_goTypes = []any{
 	(*Commit)(nil),                          // 29: ordex.meta.Commit
 	(*CommitResult)(nil),                    // 30: ordex.meta.CommitResult
 	(*TransactionRef)(nil),                  // 31: ordex.meta.TransactionRef
-	(*TransactionStatus)(nil),               // 32: ordex.meta.TransactionStatus
-	(*Position)(nil),                        // 33: ordex.meta.Position
-	(*storepb.CaptureSettings)(nil),         // 34: ordex.store.CaptureSettings
-	(*storepb.LoadReport)(nil),              // 35: ordex.store.LoadReport
-	(*replicationpb.StoreReport)(nil),       // 36: ordex.replication.StoreReport
-	(Membership)(0),                         // 37: ordex.meta.Membership
-	(*replicationpb.StoreInstructions)(nil), // 38: ordex.replication.StoreInstructions
-	(*replicationpb.GroupRecord)(nil),       // 39: ordex.replication.GroupRecord
-	(*Store)(nil),                           // 40: ordex.meta.Store
-	(*Recovery)(nil),                        // 41: ordex.meta.Recovery
+	(*Precondition)(nil),                    // 32: ordex.meta.Precondition
+	(*TransactionStatus)(nil),               // 33: ordex.meta.TransactionStatus
+	(*Position)(nil),                        // 34: ordex.meta.Position
+	(*storepb.CaptureSettings)(nil),         // 35: ordex.store.CaptureSettings
+	(*storepb.LoadReport)(nil),              // 36: ordex.store.LoadReport
+	(*replicationpb.StoreReport)(nil),       // 37: ordex.replication.StoreReport
+	(Membership)(0),                         // 38: ordex.meta.Membership
+	(*replicationpb.StoreInstructions)(nil), // 39: ordex.replication.StoreInstructions
+	(*replicationpb.GroupRecord)(nil),       // 40: ordex.replication.GroupRecord
+	(*Store)(nil),                           // 41: ordex.meta.Store
+	(*Recovery)(nil),                        // 42: ordex.meta.Recovery
 }
 var file_internal_api_metapb_service_proto_depIdxs = []int32{
 	29, // 0: ordex.meta.CommitRequest.commits:type_name -> ordex.meta.Commit
 	30, // 1: ordex.meta.CommitReply.results:type_name -> ordex.meta.CommitResult
 	31, // 2: ordex.meta.AbortRequest.transactions:type_name -> ordex.meta.TransactionRef
 	31, // 3: ordex.meta.StatusRequest.transactions:type_name -> ordex.meta.TransactionRef
-	32, // 4: ordex.meta.StatusReply.statuses:type_name -> ordex.meta.TransactionStatus
-	33, // 5: ordex.meta.StatusReply.required:type_name -> ordex.meta.Position
-	9,  // 6: ordex.meta.PinReply.hints:type_name -> ordex.meta.LeaderHints
-	13, // 7: ordex.meta.RegisterStoreReply.row_limits:type_name -> ordex.meta.RowLimits
-	33, // 8: ordex.meta.GroupReport.applied:type_name -> ordex.meta.Position
-	34, // 9: ordex.meta.GroupReport.capture:type_name -> ordex.store.CaptureSettings
-	14, // 10: ordex.meta.HeartbeatRequest.groups:type_name -> ordex.meta.GroupReport
-	35, // 11: ordex.meta.HeartbeatRequest.load:type_name -> ordex.store.LoadReport
-	36, // 12: ordex.meta.HeartbeatRequest.replicas:type_name -> ordex.replication.StoreReport
-	13, // 13: ordex.meta.HeartbeatRequest.row_limits:type_name -> ordex.meta.RowLimits
-	37, // 14: ordex.meta.HeartbeatReply.membership:type_name -> ordex.meta.Membership
-	38, // 15: ordex.meta.HeartbeatReply.instructions:type_name -> ordex.replication.StoreInstructions
-	9,  // 16: ordex.meta.HeartbeatReply.hints:type_name -> ordex.meta.LeaderHints
-	34, // 17: ordex.meta.HeartbeatReply.capture:type_name -> ordex.store.CaptureSettings
-	13, // 18: ordex.meta.HeartbeatReply.row_limits:type_name -> ordex.meta.RowLimits
-	39, // 19: ordex.meta.TopologyReply.groups:type_name -> ordex.replication.GroupRecord
-	33, // 20: ordex.meta.TopologyReply.required:type_name -> ordex.meta.Position
-	40, // 21: ordex.meta.TopologyReply.stores:type_name -> ordex.meta.Store
-	25, // 22: ordex.meta.ClusterStatus.stores:type_name -> ordex.meta.StoreStatus
-	26, // 23: ordex.meta.ClusterStatus.groups:type_name -> ordex.meta.GroupStatus
-	27, // 24: ordex.meta.ClusterStatus.tables:type_name -> ordex.meta.TableStatus
-	24, // 25: ordex.meta.ClusterStatus.members:type_name -> ordex.meta.MemberStatus
-	23, // 26: ordex.meta.ClusterStatus.broken_links:type_name -> ordex.meta.BrokenLink
-	22, // 27: ordex.meta.ClusterStatus.balancing:type_name -> ordex.meta.BalancingProgress
-	41, // 28: ordex.meta.ClusterStatus.recovery:type_name -> ordex.meta.Recovery
-	40, // 29: ordex.meta.StoreStatus.store:type_name -> ordex.meta.Store
-	39, // 30: ordex.meta.GroupStatus.record:type_name -> ordex.replication.GroupRecord
-	28, // 31: ordex.meta.TableStatus.index_bytes:type_name -> ordex.meta.TableStatus.IndexBytesEntry
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	32, // 4: ordex.meta.StatusRequest.preconditions:type_name -> ordex.meta.Precondition
+	33, // 5: ordex.meta.StatusReply.statuses:type_name -> ordex.meta.TransactionStatus
+	34, // 6: ordex.meta.StatusReply.required:type_name -> ordex.meta.Position
+	30, // 7: ordex.meta.StatusReply.refusal:type_name -> ordex.meta.CommitResult
+	9,  // 8: ordex.meta.PinReply.hints:type_name -> ordex.meta.LeaderHints
+	13, // 9: ordex.meta.RegisterStoreReply.row_limits:type_name -> ordex.meta.RowLimits
+	34, // 10: ordex.meta.GroupReport.applied:type_name -> ordex.meta.Position
+	35, // 11: ordex.meta.GroupReport.capture:type_name -> ordex.store.CaptureSettings
+	14, // 12: ordex.meta.HeartbeatRequest.groups:type_name -> ordex.meta.GroupReport
+	36, // 13: ordex.meta.HeartbeatRequest.load:type_name -> ordex.store.LoadReport
+	37, // 14: ordex.meta.HeartbeatRequest.replicas:type_name -> ordex.replication.StoreReport
+	13, // 15: ordex.meta.HeartbeatRequest.row_limits:type_name -> ordex.meta.RowLimits
+	38, // 16: ordex.meta.HeartbeatReply.membership:type_name -> ordex.meta.Membership
+	39, // 17: ordex.meta.HeartbeatReply.instructions:type_name -> ordex.replication.StoreInstructions
+	9,  // 18: ordex.meta.HeartbeatReply.hints:type_name -> ordex.meta.LeaderHints
+	35, // 19: ordex.meta.HeartbeatReply.capture:type_name -> ordex.store.CaptureSettings
+	13, // 20: ordex.meta.HeartbeatReply.row_limits:type_name -> ordex.meta.RowLimits
+	40, // 21: ordex.meta.TopologyReply.groups:type_name -> ordex.replication.GroupRecord
+	34, // 22: ordex.meta.TopologyReply.required:type_name -> ordex.meta.Position
+	41, // 23: ordex.meta.TopologyReply.stores:type_name -> ordex.meta.Store
+	25, // 24: ordex.meta.ClusterStatus.stores:type_name -> ordex.meta.StoreStatus
+	26, // 25: ordex.meta.ClusterStatus.groups:type_name -> ordex.meta.GroupStatus
+	27, // 26: ordex.meta.ClusterStatus.tables:type_name -> ordex.meta.TableStatus
+	24, // 27: ordex.meta.ClusterStatus.members:type_name -> ordex.meta.MemberStatus
+	23, // 28: ordex.meta.ClusterStatus.broken_links:type_name -> ordex.meta.BrokenLink
+	22, // 29: ordex.meta.ClusterStatus.balancing:type_name -> ordex.meta.BalancingProgress
+	42, // 30: ordex.meta.ClusterStatus.recovery:type_name -> ordex.meta.Recovery
+	41, // 31: ordex.meta.StoreStatus.store:type_name -> ordex.meta.Store
+	40, // 32: ordex.meta.GroupStatus.record:type_name -> ordex.replication.GroupRecord
+	28, // 33: ordex.meta.TableStatus.index_bytes:type_name -> ordex.meta.TableStatus.IndexBytesEntry
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_service_proto_init() }

@@ -7,6 +7,19 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 )
 
+// CheckPreconditions returns the refusal that a commit with preconditions would get for them now, or nil.
+func (m *Machine) CheckPreconditions(preconditions []*metapb.Precondition) *metapb.CommitResult {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	commit := &metapb.Commit{Transaction: &metapb.TransactionRef{}, Preconditions: preconditions}
+	for _, precondition := range preconditions {
+		if refused := m.state.checkPrecondition(precondition, commit); refused != nil {
+			return &metapb.CommitResult{Outcome: refused.outcome, Detail: refused.detail}
+		}
+	}
+	return nil
+}
+
 // checkPrecondition returns why commit is refused, or nil.
 func (s *state) checkPrecondition(precondition *metapb.Precondition, commit *metapb.Commit) *refusal {
 	switch id, version := precondition.Id, precondition.Version; precondition.Kind {

@@ -57,11 +57,15 @@ func (t *Transaction) Commit(ctx context.Context) error {
 		return t.Fail(t.advisoryLocks.Load().convertLoss(convertRefusal(result)))
 	}
 	commits.Inc()
+	t.hasCommitRecord = true
 	t.reader.RecordCommit(result.Timestamp)
 	t.detach()
 	t.resolve(result.Timestamp, t.IsContended())
 	return nil
 }
+
+// HasCommitRecord follows a successful Commit. It is false if there was nothing to commit, so that meta has checked no precondition.
+func (t *Transaction) HasCommitRecord() bool { return t.hasCommitRecord }
 
 func (t *Transaction) sendCommit(commit *metapb.Commit) (*metapb.CommitResult, error) {
 	// Once the record is sent, cancellation could only turn a known outcome into an unknown one.

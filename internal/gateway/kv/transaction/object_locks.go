@@ -60,8 +60,22 @@ func (l *AdvisoryLocks) WaitForObjectLock(ctx context.Context, request *metapb.O
 	}
 }
 
-// RequireLockOwner makes the commit fail if the session's advisory owner has been removed, or has had a later change.
-func (t *Transaction) RequireLockOwner() {
-	version := t.advisoryLocks.Load().owner.getVersion()
-	t.Require(metapb.PreconditionKind_PRECONDITION_KIND_ADVISORY_OWNER, version.OwnerId, version.Sequence)
+// NewOwnerPrecondition returns the precondition that the session's advisory owner exists, and has had no later change.
+func (l *AdvisoryLocks) NewOwnerPrecondition() *metapb.Precondition {
+	return &metapb.Precondition{Kind: metapb.PreconditionKind_PRECONDITION_KIND_ADVISORY_OWNER, Id: l.owner.id.Load(), Version: l.owner.sequence}
+}
+
+// ConfirmLocks replaces the commit of a transaction without writes. It fails as that would for the session's logged locks, and for weakLocks.
+func (l *AdvisoryLocks) ConfirmLocks(ctx context.Context, weakLocks []*metapb.Precondition) error {
+	preconditions, client := weakLocks, l.owner.client
+	if l.IsInUse() {
+		preconditions = slices.Insert(weakLocks, 0, l.NewOwnerPrecondition())
+	}
+	callContext, cancel := context.WithTimeout(ctx, client.UnavailableTimeout)
+	defer cancel()
+	refusal, err := client.Meta.CheckPreconditions(callContext, preconditions)
+	if err != nil || refusal == nil {
+		return route.ConvertMetaError(ctx, err)
+	}
+	return l.convertLoss(convertRefusal(refusal))
 }

@@ -49,7 +49,7 @@ func (t *Transaction) CheckTableVersions() error {
 func (t *Transaction) listPreconditions(ctx context.Context) []*metapb.Precondition {
 	first := route.ListPreconditions(ctx)
 	if locks := t.advisoryLocks.Load(); locks != nil && locks.IsInUse() {
-		first = []*metapb.Precondition{{Kind: metapb.PreconditionKind_PRECONDITION_KIND_ADVISORY_OWNER, Id: locks.owner.id.Load(), Version: locks.owner.sequence}}
+		first = []*metapb.Precondition{locks.NewOwnerPrecondition()}
 	}
 	return slices.Concat(first, t.preconditions)
 }

@@ -51,8 +51,9 @@ type Transaction struct {
 	acquiredKeyCount  int
 	areLockTablesFull atomic.Bool
 
-	preconditions []*metapb.Precondition
-	catalogChange *metapb.CatalogChange
+	preconditions   []*metapb.Precondition
+	catalogChange   *metapb.CatalogChange
+	hasCommitRecord bool
 	// footprint has the writes that were sent to the stores.
 	footprint read.Footprint
 	access    *read.AccessSet

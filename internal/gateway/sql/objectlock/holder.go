@@ -148,17 +148,27 @@ func (h *Holder) release(savepoint Savepoint, keepsWeakLock func(weakLock) bool,
 	}
 }
 
-// AddPreconditions makes meta refuse the commit of writes if it has revoked a weak lock. What a query has read does not depend on its lock.
-func (h *Holder) AddPreconditions(writes *kv.Transaction) {
+// ListPreconditions returns those that fail if meta has revoked a weak lock. What a query has read does not depend on its lock.
+func (h *Holder) ListPreconditions() (preconditions []*metapb.Precondition) {
 	if len(h.weakLocks) > 0 && h.weakLocks[0].number < h.lastStrongNumber {
 		// The transaction's own grants revoke nothing, even if ROLLBACK TO has released them.
-		writes.RequireLockOwner()
+		preconditions = append(preconditions, h.owner.Load().NewOwnerPrecondition())
 	}
 	for _, lock := range h.weakLocks {
 		if lock.mode != metapb.ModeRead {
-			writes.Require(metapb.PreconditionKind_PRECONDITION_KIND_WEAK_LOCK, metapb.JoinWeakLockID(lock.objectID, lock.mode), lock.timestamp)
+			preconditions = append(preconditions, &metapb.Precondition{
+				Kind: metapb.PreconditionKind_PRECONDITION_KIND_WEAK_LOCK, Id: metapb.JoinWeakLockID(lock.objectID, lock.mode), Version: lock.timestamp,
+			})
 		}
 	}
+	return preconditions
+}
+
+// MayHaveSeenRevocation reports whether the gateway's view has a change of the strong locks that is later than a weak lock of ListPreconditions.
+func (h *Holder) MayHaveSeenRevocation() bool {
+	return slices.ContainsFunc(h.weakLocks, func(lock weakLock) bool {
+		return lock.mode != metapb.ModeRead && lock.timestamp < h.manager.client.Mirror.GetLatestView().Announcements.Version
+	})
 }
 
 func isAnyLock(weakLock) bool { return true }

@@ -16,7 +16,7 @@ func (s *Session) Sync() error {
 	if s.transaction.GetStatus() != transaction.StatusIdle {
 		return nil
 	}
-	if s.transaction.HasChanges() {
+	if s.transaction.HasChanges() || s.transaction.IsSnapshotUsed() && s.transaction.HoldsExplicitLocks() {
 		s.backend.BeginStatement("COMMIT", s.settings.Current)
 		defer s.backend.EndStatement()
 	}
@@ -68,7 +68,8 @@ func (p *portal) endBlock(node *pg.TransactionStmt) error {
 		p.transaction.Rollback()
 		return nil
 	}
-	p.command = "COMMIT"
+	// The transaction ends whatever the outcome, so nothing can be retried.
+	p.command, p.isFinal = "COMMIT", true
 	return p.commit()
 }
 

@@ -30,6 +30,8 @@ func (t *Transaction) ReleaseAdvisoryLocks(ctx context.Context, unlock func(*kv.
 		return err
 	}
 	err := unlock(t.getAdvisoryLocks())
+	// The result tells of a loss, and a session must be able to unlock its lost locks one by one.
+	t.locks.needsConfirmation = t.locks.needsConfirmation && !t.statement.isFirst
 	if t.writes == nil {
 		t.advisoryLocks.ReleaseUnused()
 	}

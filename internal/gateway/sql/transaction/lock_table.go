@@ -30,7 +30,7 @@ func (t *Transaction) LockTables(ctx context.Context, node *pg.LockStmt) error {
 			return err
 		}
 	}
-	t.locks.retained = t.locks.GetSavepoint()
+	t.locks.retained, t.locks.needsConfirmation = t.locks.GetSavepoint(), true
 	return nil
 }
 

@@ -3,6 +3,8 @@ package transaction_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
+
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 )
 
@@ -10,18 +12,20 @@ func TestLostAdvisoryLocksFailSchemaChangesAndImports(t *testing.T) {
 	t.Parallel()
 	c := sqltest.StartCluster(t)
 	holder, waiter := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
-	holder.MustRun("SELECT pg_advisory_lock(1)")
+	holder.MustRun("SELECT pg_advisory_lock(1), pg_advisory_lock(2)")
 	holder.MustRun("CREATE TABLE numbers (id int PRIMARY KEY, value int); CREATE SEQUENCE counter")
 	c.Gateways[0].Pause()
 	waiter.MustRun("SELECT pg_advisory_lock(1)")
 	c.Gateways[0].Resume()
-	holder.WaitUntil("SELECT count(*) FROM numbers", "0")
+	sqltest.Connect(t, c.DSNs[0]).WaitUntil("SELECT count(*) FROM numbers", "0")
 
+	holder.Expect("SELECT count(*) FROM numbers", "0\nERROR 55000")
 	holder.Expect("CREATE INDEX ON numbers (value)", "ERROR 55000")
 	holder.Expect("CALL ordex_join_import('numbers', 0, 1, 1, 'fingerprint')", "ERROR 55000")
 	for _, call := range []string{"pg_try_advisory_lock(1)", "pg_try_advisory_xact_lock(1)", "setval('counter', 500)"} {
 		holder.Expect("SELECT "+call, "ERROR 55000")
 	}
+	holder.Expect("BEGIN READ ONLY; SELECT 1; ROLLBACK", "BEGIN\n1\nROLLBACK")
 	holder.Expect("SELECT nextval('counter') < 500, pg_advisory_unlock(1)", "t|f")
 	holder.MustRun("SELECT pg_advisory_unlock_all()")
 	holder.MustRun("CREATE INDEX ON numbers (value)")
@@ -51,4 +55,29 @@ func TestLossOfATableLockIsRetryable(t *testing.T) {
 	reader.WaitUntil("SELECT count(*) FROM pg_locks WHERE granted", "0")
 	c.Gateways[0].Resume()
 	migrator.Expect("COMMIT", "ERROR 40001")
+}
+
+func TestTransactionWithoutWritesDoesNotCommitAfterLosingATableLock(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	other := sqltest.Connect(t, c.DSNs[1])
+	other.MustRun("CREATE TABLE accounts (id int PRIMARY KEY, balance int)")
+	const emptyUpdate = "UPDATE accounts SET balance = 0 WHERE id = 1"
+	holders := map[string]*sqltest.Client{}
+	for _, table := range []string{"reports", "totals"} {
+		other.MustRun("CREATE TABLE " + table + " (id int PRIMARY KEY)")
+	}
+	for _, text := range []string{
+		"LOCK reports IN SHARE MODE", "LOCK totals IN EXCLUSIVE MODE; " + emptyUpdate, "LOCK accounts IN ACCESS SHARE MODE", "LOCK accounts IN ROW EXCLUSIVE MODE", emptyUpdate,
+	} {
+		holders[text] = sqltest.Connect(t, c.DSNs[0])
+		holders[text].MustRun("BEGIN; " + text + "; COMMIT; BEGIN; " + text)
+	}
+	c.Gateways[0].Pause()
+	other.MustRun("BEGIN; LOCK accounts, reports, totals; COMMIT")
+	c.Gateways[0].Resume()
+	sqltest.Connect(t, c.DSNs[0]).WaitUntil("SELECT count(*) FROM accounts", "0")
+	for text, holder := range holders {
+		assert.Equal(t, "ERROR 40001", holder.Run("COMMIT"), text)
+	}
 }

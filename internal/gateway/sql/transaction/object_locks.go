@@ -16,6 +16,8 @@ type lockState struct {
 	retained objectlock.Savepoint
 	// hasConflicted reports that a weak lock has met a strong one.
 	hasConflicted bool
+	// needsConfirmation reports that a statement has run since meta last confirmed the session's locks to the client.
+	needsConfirmation bool
 }
 
 // GetLocks implements ddl.Locker.
@@ -116,6 +118,15 @@ func (t *Transaction) LockSequence(ctx context.Context, id uint32) error {
 		return err
 	}
 	return t.useSequenceAtVersion3(ctx, id)
+}
+
+// confirmLocks ends a transaction without a commit record, and fails if it has lost a lock. A lock that a statement has implied needs
+// no call unless the transaction may have seen what followed its loss.
+func (t *Transaction) confirmLocks(ctx context.Context) error {
+	if !t.locks.needsConfirmation || !t.HoldsExplicitLocks() && !t.locks.MayHaveSeenRevocation() {
+		return nil
+	}
+	return t.getAdvisoryLocks().ConfirmLocks(ctx, t.locks.ListPreconditions())
 }
 
 // HasEarlierLocks reports whether the transaction has locks that a retry keeps, such as those of LOCK TABLE.

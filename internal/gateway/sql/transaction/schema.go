@@ -53,6 +53,8 @@ func (t *Transaction) ChangeSchema(ctx context.Context, node *pg.Node, evaluatio
 	t.effects.foreignKeys.FollowRenames(t.schemaChanges.GetCatalog())
 	err = t.schemaChanges.Execute(t.GuardCommits(ctx), node, evaluation, isOnlyStatement)
 	t.schema = t.schemaChanges.GetCatalog()
+	// Such a statement may have committed by itself, and no error may follow that.
+	t.locks.needsConfirmation = t.locks.needsConfirmation && !isOnlyStatement
 	if err == nil {
 		t.effects.foreignKeys.FollowSchemaChange(t.schema, node.GetRenameStmt().GetNewname(), t.schemaChanges.IsForeignKeyNew)
 	}

@@ -115,7 +115,7 @@ func (t *Transaction) UseSnapshot(ctx context.Context) error {
 }
 
 func (t *Transaction) markSnapshotUsed() {
-	t.isSnapshotUsed = true
+	t.isSnapshotUsed, t.locks.needsConfirmation = true, true
 	t.settings.FixModes()
 }
 

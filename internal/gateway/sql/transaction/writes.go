@@ -189,7 +189,9 @@ func (t *Transaction) CommitChanges(ctx context.Context) error {
 		for _, used := range t.usedSequenceLockEntries {
 			t.writes.Require(metapb.PreconditionKind_PRECONDITION_KIND_SEQUENCE, uint64(used.TableId), used.Version)
 		}
-		t.locks.AddPreconditions(t.writes)
+		for _, lock := range t.locks.ListPreconditions() {
+			t.writes.Require(lock.Kind, lock.Id, lock.Version)
+		}
 		err := t.writes.Commit(ctx)
 		t.recordReadConflict(err)
 		if sqlerror.HasCode(err, pgerrcode.SerializationFailure) && t.schemaChanges != nil && t.schemaChanges.RequiresNoWrites() {
@@ -201,7 +203,12 @@ func (t *Transaction) CommitChanges(ctx context.Context) error {
 		}
 		t.services.Estimates.RecordWrites(t.effects.written.tables, t.effects.written.rowCount)
 	}
-	t.schemaChanges = nil
+	if t.writes == nil || !t.writes.HasCommitRecord() {
+		if err := t.confirmLocks(ctx); err != nil {
+			return err
+		}
+	}
+	t.schemaChanges, t.locks.needsConfirmation = nil, false
 	t.ReleaseSnapshot()
 	return nil
 }
