@@ -102,6 +102,17 @@ func (s *portalSet) CloseUnheld() {
 	}
 }
 
+func (s *portalSet) ReadHeldAfter(number uint64) error {
+	for _, cursor := range s.byName {
+		if cursor.isHoldable && cursor.number > number && cursor.query != nil {
+			if err := cursor.holdRemainingRows(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // closeOthers closes all portals but current and the cursors WITH HOLD.
 func (s *portalSet) closeOthers(current *portal) {
 	s.closeSelected(func(p *portal) bool { return p != current && !p.isHoldable })

@@ -34,6 +34,8 @@ func TestSerializableValidatesReads(t *testing.T) {
 		{"SELECT count(*) FROM stock WHERE label = 'b'", "UPDATE stock SET label = 'c' WHERE shop_id = 2", false},
 		{"SELECT count(*) FROM stock WHERE label LIKE 'b%'", "UPDATE stock SET label = 'bc' WHERE shop_id = 2", true},
 		{"DECLARE c CURSOR FOR TABLE stock; FETCH ALL c", "DELETE FROM stock WHERE shop_id = 2", true},
+		{"DECLARE c CURSOR WITH HOLD FOR TABLE stock", "INSERT INTO stock VALUES (7, 9)", true},
+		{"DECLARE c CURSOR WITH HOLD FOR SELECT id FROM shops UNION ALL SELECT shop_id FROM stock; FETCH 1 c", "INSERT INTO stock VALUES (7, 9)", true},
 		{"SELECT * FROM stock WHERE shop_id = 3 AND item_id = 1999", "INSERT INTO stock SELECT 3, generate_series(1, 2000)", true},
 		{"SELECT count(*) FROM generate_series(1, 30000, 10) i JOIN stock ON shop_id = 1 AND item_id = i", update, true},
 		{"UPDATE stock SET quantity = 0 WHERE shop_id = 1 AND item_id = 1 AND quantity > 5", update, true},

@@ -50,6 +50,8 @@ type Portals interface {
 	CloseAfter(number uint64)
 	// CloseUnheld closes all portals but the cursors WITH HOLD.
 	CloseUnheld()
+	// ReadHeldAfter computes the remaining rows of the cursors WITH HOLD that have higher numbers.
+	ReadHeldAfter(number uint64) error
 	// RunStatement returns the rows of a statement that enforces a foreign key.
 	RunStatement(statement foreignkey.Statement) ([][]types.Datum, error)
 }

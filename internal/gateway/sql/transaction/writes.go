@@ -175,6 +175,12 @@ func (t *Transaction) HasChanges() bool { return t.writes != nil || t.schemaChan
 
 // CommitChanges makes the writes and schema changes durable, and releases the snapshot. No query is open.
 func (t *Transaction) CommitChanges(ctx context.Context) error {
+	// The commit validates only the reads that have begun.
+	if t.access != nil && t.HasChanges() {
+		if err := t.portals.ReadHeldAfter(t.lastCommittedPortalNumber); err != nil {
+			return err
+		}
+	}
 	if t.effects.foreignKeys.HasDeferredChecks() {
 		if err := t.checkDeferredConstraints(ctx); err != nil {
 			return err
