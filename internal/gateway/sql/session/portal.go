@@ -199,6 +199,7 @@ func (p *portal) takeRow() (row []types.Datum, err error) {
 func (p *portal) startIfBound() {
 	if prepared := p.prepared; prepared != nil && !p.isStarted && prepared.isQuery && !prepared.isWriting {
 		p.finalError = cmp.Or(p.start(false), p.detachReader())
+		p.transaction.SettleAdvisoryCounts()
 	}
 }
 

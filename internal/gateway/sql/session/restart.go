@@ -41,6 +41,10 @@ const (
 // isLast reports that the statement ends an implicit transaction.
 func (p *portal) start(isLast bool) error {
 	p.markStarted()
+	if !p.isInternal {
+		// A restart must not undo the calls of a DO block, or of another portal, since the last statement.
+		p.transaction.SettleAdvisoryCounts()
+	}
 	isFirst, initialSettings := !p.isInternal && !p.transaction.IsSnapshotUsed(), p.settings.GetSavepoint()
 	for kind, attemptCount := restartNone, 1; ; {
 		p.result = result{rowCount: NoRowCount}

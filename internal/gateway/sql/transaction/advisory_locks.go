@@ -70,6 +70,13 @@ func (t *Transaction) getAdvisoryLocks() *kv.AdvisoryLocks {
 	return t.advisoryLocks
 }
 
+// SettleAdvisoryCounts releases the unused advisory locks, and sets the counts to which RestoreAdvisoryCounts returns.
+func (t *Transaction) SettleAdvisoryCounts() {
+	if t.advisoryLocks != nil {
+		t.advisoryLocks.ReleaseUnused()
+	}
+}
+
 // RestoreAdvisoryCounts precedes another attempt of the client's statement, so that each of its calls counts once.
 func (t *Transaction) RestoreAdvisoryCounts() {
 	if t.advisoryLocks != nil {

@@ -58,9 +58,7 @@ func (t *Transaction) saveStatementStart() {
 func (t *Transaction) EndStatement() {
 	t.ResumeUpdates()
 	t.statement.expectedEntries = expectedEntries{}
-	if t.advisoryLocks != nil {
-		t.advisoryLocks.ReleaseUnused()
-	}
+	t.SettleAdvisoryCounts()
 	if t.writes != nil {
 		t.writeMemory.ShrinkTo(t.services.Pool, t.writes.GetSizeBytes())
 	}
