@@ -136,17 +136,33 @@ func (s *Session) StartBoundQueries() (err error) {
 		return nil
 	}
 	s.portals.visitOthers(nil, func(p *portal) {
-		if err == nil && p.prepared != nil && !p.isStarted && p.prepared.isQuery && !p.prepared.isMutation {
+		if err == nil && p.isBoundQuery() {
+			p.backend.BeginStatement(p.prepared.text, p.settings.Current)
+			defer p.backend.EndStatement()
 			err = p.startBoundQuery()
 		}
 	})
 	return err
 }
 
+// startBoundLocks precedes a savepoint, whose rollback keeps the bound portals. So it must keep the locks of their rows too.
+func (p *portal) startBoundLocks() (err error) {
+	p.portals.visitOthers(p, func(other *portal) {
+		if err == nil && other.isBoundQuery() && other.prepared.isWriting {
+			err = other.startBoundQuery()
+			p.transaction.BeginStatement()
+		}
+	})
+	return err
+}
+
+// isBoundQuery reports whether the portal has a SELECT that has yet to start.
+func (p *portal) isBoundQuery() bool {
+	return p.prepared != nil && !p.isStarted && p.prepared.isQuery && !p.prepared.isMutation
+}
+
 func (p *portal) startBoundQuery() error {
 	text := p.prepared.text
-	p.backend.BeginStatement(text, p.settings.Current)
-	defer p.backend.EndStatement()
 	p.transaction.BeginStatement()
 	defer p.transaction.EndStatement()
 	var err error

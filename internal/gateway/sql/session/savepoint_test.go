@@ -3,6 +3,9 @@ package session_test
 import (
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/stretchr/testify/require"
+
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 )
 
@@ -37,4 +40,23 @@ func testLargeSavepoints(_ *testing.T, client, other *sqltest.Client) {
 	client.Expect("SET LOCAL statement_timeout = 1; SELECT pg_sleep(600)", "SET\nERROR 57014")
 	client.Expect("ROLLBACK TO large; COMMIT", "ROLLBACK\nCOMMIT")
 	other.Expect("SELECT count(*), max(id) FROM crates", "9000|9000")
+}
+
+func testPortalLocksAcrossRollback(t *testing.T, holder, other *sqltest.Client) {
+	holder.MustRun("CREATE TABLE portal_accounts (id int PRIMARY KEY); INSERT INTO portal_accounts VALUES (1), (2); COMMIT; BEGIN")
+	frontend := holder.Frontend()
+	for _, message := range []pgproto3.FrontendMessage{
+		&pgproto3.Parse{Query: "SELECT id FROM portal_accounts ORDER BY id FOR UPDATE"}, &pgproto3.Bind{DestinationPortal: "accounts"},
+		&pgproto3.Parse{Query: "SAVEPOINT s"}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Execute{Portal: "accounts", MaxRows: 1}, &pgproto3.Sync{},
+	} {
+		frontend.Send(message)
+	}
+	require.NoError(t, frontend.Flush())
+	for isReady := false; !isReady; {
+		message, err := holder.ReceiveMessage(t.Context())
+		require.NoError(t, err)
+		_, isReady = message.(*pgproto3.ReadyForQuery)
+	}
+	holder.Expect("ROLLBACK TO s; FETCH accounts", "ROLLBACK\n2\nFETCH 1")
+	other.Expect("SELECT id FROM portal_accounts WHERE id = 2 FOR UPDATE NOWAIT", "ERROR 55P03")
 }

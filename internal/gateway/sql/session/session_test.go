@@ -24,6 +24,7 @@ func TestSessions(t *testing.T) {
 		"single statements are retried":                  testRetry,
 		"FOR UPDATE conflicts with writers":              testRowLocks,
 		"ROLLBACK TO keeps earlier writes":               testSavepointIsolation,
+		"ROLLBACK TO keeps the locks of a bound portal":  testPortalLocksAcrossRollback,
 		"ROLLBACK TO undoes large writes":                testLargeSavepoints,
 		"a prepared statement follows a schema":          testReplanning,
 		"a prepared statement keeps its parameter types": testWidenedParameter,

@@ -81,6 +81,9 @@ func (p *portal) runSavepointStatement(node *pg.TransactionStmt) error {
 	switch node.Kind {
 	case pg.TransactionStmtKind_TRANS_STMT_SAVEPOINT:
 		p.command = "SAVEPOINT"
+		if err := p.startBoundLocks(); err != nil {
+			return err
+		}
 		// Such a portal outlasts ROLLBACK TO, which would undo a later flush of the writes that it reads.
 		if p.portals.hasBoundOthers(p) {
 			if err := p.transaction.LogWrites(p.getContext()); err != nil {
