@@ -125,10 +125,20 @@ func (r *actionRun) queueBatches(batches []*batch) {
 
 func (r *actionRun) runLevels() error {
 	r.sourceNumbers = map[actionSource]int{}
+	earlyChecks, err := r.listEarlyChecks()
+	if err != nil {
+		return err
+	}
 	for isFirst := true; len(r.nextLevel) > 0; isFirst = false {
 		level := slices.Clone(r.nextLevel)
 		r.nextLevel, r.nextRowCount = nil, 0
 		for startRow, rowCount := 0, maxBatchKeyCount; len(level) > 0; {
+			if earlyChecks, err = r.runEarlyChecks(earlyChecks, startRow); err != nil {
+				return err
+			}
+			if len(earlyChecks) > 0 {
+				rowCount = min(rowCount, earlyChecks[0].rowNumber-startRow)
+			}
 			parts, endRow := selectRows(level, startRow, rowCount)
 			isDone, err := r.tryRange(parts, endRow-startRow)
 			if err != nil {

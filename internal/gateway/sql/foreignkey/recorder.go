@@ -47,6 +47,8 @@ type batch struct {
 	// rowNumbers has the number of each key's row among those with an action, ascending. It is nil without an action.
 	rowNumbers     []int
 	referenceIndex int
+	// actionCounts has, for the last keys of childWritten, the number of rows with an action up to their own. It is 0 for the earlier ones.
+	actionCounts []int
 }
 
 // Recorder collects the changes of one attempt of a statement. It implements mutation.RowObserver.
@@ -125,15 +127,18 @@ func (r *Recorder) ObserveRow(oldRow, newRow []types.Datum) {
 				r.addKey(index, parentUpdated, positions, oldRow, newRow)
 			}
 		}
-		if reference.Child.ID == r.table.ID {
-			r.observeChild(index, oldRow, newRow)
-		}
 	}
 	if r.hasActionKey {
 		r.actionRowCount, r.hasActionKey = r.actionRowCount+1, false
 		if r.causeFinder != nil {
 			r.causes = append(r.causes, r.causeFinder.findCause(oldRow, r.environment))
 			r.sizeBytes += causeBytes
+		}
+	}
+	// As in PostgreSQL, the checks of a row's own keys follow its actions.
+	for index, reference := range r.references {
+		if reference.Child.ID == r.table.ID {
+			r.observeChild(index, oldRow, newRow)
 		}
 	}
 }
@@ -229,6 +234,9 @@ func (r *Recorder) addKey(referenceIndex int, kind change, positions []int, rows
 	}
 	if hasAction(b) {
 		b.rowNumbers, r.hasActionKey = append(b.rowNumbers, r.actionRowCount), true
+		sizeBytes += rowNumberBytes
+	} else if kind == childWritten && r.causeFinder == nil && r.actionRowCount > 0 {
+		b.actionCounts = append(b.actionCounts, r.actionRowCount)
 		sizeBytes += rowNumberBytes
 	}
 	b.sizeBytes += sizeBytes

@@ -156,3 +156,22 @@ CREATE TABLE trips (region int, origin int, destination int, FOREIGN KEY (region
 INSERT INTO depots VALUES (1, 1), (1, 2); INSERT INTO trips VALUES (1, 1, 2), (1, 2, 1)
 DELETE FROM depots
 SELECT * FROM trips ORDER BY destination
+
+-- A child is checked before the actions of the statement's later rows, and after those of its earlier ones.
+CREATE TABLE checked_parents (id int PRIMARY KEY);
+CREATE TABLE checked_children (id int PRIMARY KEY, parent_id int REFERENCES checked_parents ON UPDATE CASCADE ON DELETE SET NULL DEFERRABLE);
+INSERT INTO checked_parents VALUES (1), (2), (3), (4);
+INSERT INTO checked_children VALUES (1, 1), (2, 2);
+WITH moved AS (UPDATE checked_parents SET id = 11 WHERE id = 1) INSERT INTO checked_children VALUES (3, 1);
+WITH removed AS (DELETE FROM checked_parents WHERE id = 1) UPDATE checked_children SET parent_id = 1 WHERE id = 2;
+WITH moved AS (UPDATE checked_parents SET id = 11 WHERE id = 1) INSERT INTO checked_children VALUES (3, 11);
+WITH moved AS (UPDATE checked_parents SET id = 12 WHERE id = 2 RETURNING id) INSERT INTO checked_children SELECT 4, 2 FROM moved;
+WITH late AS (UPDATE checked_parents SET id = 14 WHERE id = 4), early AS (UPDATE checked_parents SET id = 13 WHERE id = 3 RETURNING id)
+	INSERT INTO checked_children SELECT 5, 4 FROM early;
+BEGIN; SET CONSTRAINTS ALL DEFERRED; WITH moved AS (UPDATE checked_parents SET id = 14 WHERE id = 4) INSERT INTO checked_children VALUES (6, 4); COMMIT;
+SELECT * FROM checked_children ORDER BY id;
+CREATE TABLE checked_nodes (id int PRIMARY KEY, parent_id int REFERENCES checked_nodes ON UPDATE CASCADE);
+INSERT INTO checked_nodes VALUES (1), (2), (3);
+UPDATE checked_nodes n SET id = v.new_id, parent_id = v.parent_id FROM (VALUES (1, 11, NULL), (2, 2, 3), (3, 13, NULL)) v (id, new_id, parent_id) WHERE n.id = v.id;
+UPDATE checked_nodes n SET id = v.new_id, parent_id = v.parent_id FROM (VALUES (1, 11, NULL), (2, 2, 1), (3, 13, 3)) v (id, new_id, parent_id) WHERE n.id = v.id;
+SELECT * FROM checked_nodes ORDER BY id;
