@@ -31,6 +31,9 @@ func (r *Recorder) addOwnParent(reference *catalog.Reference, row []types.Datum)
 	r.ownParents = append(r.ownParents, parent)
 }
 
+// ForgetOwnParents precedes writes that no Recorder observes.
+func (q *Queue) ForgetOwnParents() { q.ownParents = nil }
+
 // hasOwnParents reports whether all keys of b are in q.ownParents.
 func (q *Queue) hasOwnParents(b *batch) bool {
 	for index := range b.columns[0] {

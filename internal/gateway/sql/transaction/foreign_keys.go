@@ -15,7 +15,11 @@ import (
 // ObserveRows follows BeginWrites, and returns the observer of the statement's changes to table, or nil. A later call ends its use.
 func (t *Transaction) ObserveRows(table *catalog.Table, environment *types.Environment) mutation.RowObserver {
 	recorder := foreignkey.NewRecorder(t.schema, table, t.keyStatement, environment)
-	if recorder == nil || t.settings.Current.IsReplica {
+	if recorder == nil {
+		return nil
+	}
+	if t.settings.Current.IsReplica {
+		t.effects.foreignKeys.ForgetOwnParents()
 		return nil
 	}
 	t.keyChanges = t.keyChanges.ContinueWith(recorder)

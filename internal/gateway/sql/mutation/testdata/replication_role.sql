@@ -18,3 +18,11 @@ SELECT set_config('session_replication_role', 'replica', false)
 SHOW session_replication_role
 RESET ROLE
 DROP ROLE replica_user
+
+-- A parent that the transaction has inserted, and removed as a replica, is missing.
+CREATE TABLE own_orders (id int PRIMARY KEY);
+CREATE TABLE own_items (order_id int REFERENCES own_orders);
+BEGIN; SET LOCAL session_replication_role = origin; INSERT INTO own_orders VALUES (1);
+SET LOCAL session_replication_role = replica; DELETE FROM own_orders;
+SET LOCAL session_replication_role = origin; INSERT INTO own_items VALUES (1);
+COMMIT;
