@@ -72,9 +72,6 @@ func (b *Batch) findOwnWrites() {
 
 // RetainSnapshot adds a pin to the reader's snapshot. The caller releases it.
 func (r *Reader) RetainSnapshot() *metaclient.Snapshot {
-	if r.isTentative {
-		r.pin.PinEarlierViews()
-	}
 	r.pin.Retain()
 	return r.pin
 }

@@ -59,6 +59,8 @@ func (r *Reader) beginAtLatestView(ctx context.Context) error {
 		return r.Begin(ctx)
 	}
 	r.requestSnapshot()
+	// A transaction may begin at this view, and would count as abandoned if a heartbeat had passed it meanwhile.
+	r.pin.PinEarlierViews()
 	r.setSnapshot(r.client.Mirror.GetLatestView())
 	r.isTentative, r.isInvalidated, r.hasTentativeError = true, false, false
 	r.tentativeReads.reset()

@@ -38,6 +38,7 @@ func TestDeferredWrites(t *testing.T) {
 	t.Run("WaiterGetsTheNewRow", f.testWaiterGetsNewRow)
 	t.Run("RowOfUndecidedWriterIsNotStale", f.testRowOfUndecidedWriter)
 	t.Run("RowOfDeposedLeaderIsIgnored", f.testDeposedLeader)
+	t.Run("TentativeSnapshotIsPinnedBeforeTheTransactionBegins", f.testTentativeSnapshotIsPinned)
 	t.Run("LostLocksFailTheCommit", f.testLostLocks)
 	t.Run("WriteWithoutItsLockGivesNoAnswer", f.testWriteWithLostLock)
 	t.Run("LostLockOfMovedKeyFailsTheCommit", f.testLostLockOfMovedKey)
@@ -254,6 +255,33 @@ func (f writeFixture) testDeposedLeader(t *testing.T) {
 	writes.BeginStatement(singleRowUpdate)
 	kvtest.RequireValues(t, reader, []string{"current"}, key)
 	writes.Put(key, []byte("next"))
+	require.NoError(t, writes.Commit(t.Context()))
+}
+
+func (f writeFixture) testTentativeSnapshotIsPinned(t *testing.T) {
+	key, other := f.createRows(t)
+	proxy := kvtest.StartFaultProxy(t)
+	client := kvtest.OpenClient(t, f.cluster, proxy, kv.Config{})
+	reader := client.NewReader()
+	defer reader.End()
+	require.NoError(t, reader.BeginTentativeWrite(t.Context()))
+	require.NoError(t, kvtest.CommitWrites(t.Context(), f.client, func(w *kv.Transaction) { w.Put(other, []byte("new")) }))
+	_, err := client.RefreshView(t.Context())
+	require.NoError(t, err)
+	var heartbeatCount atomic.Int32
+	proxy.Inject(func(_ string, method transport.Method) kvtest.Fault {
+		if method == metapb.MethodPin {
+			heartbeatCount.Add(1)
+		}
+		return kvtest.Fault{}
+	})
+	require.Eventually(t, func() bool { return heartbeatCount.Load() >= 2 }, kvtest.WaitTimeout, 10*time.Millisecond)
+
+	writes := client.BeginTransaction(reader)
+	writes.Put(key, []byte("new"))
+	require.NoError(t, writes.EndStatement(t.Context()))
+	err = kvtest.CommitWrites(t.Context(), f.client, func(w *kv.Transaction) { w.LockWithoutWaiting(key, storepb.LockMode_LOCK_MODE_UPDATE) })
+	require.ErrorAs(t, err, new(*kv.LockUnavailableError))
 	require.NoError(t, writes.Commit(t.Context()))
 }
 
