@@ -1,6 +1,7 @@
 package session
 
 import (
+	"errors"
 	"log/slog"
 	"time"
 
@@ -24,7 +25,7 @@ var queryCommands = [...]string{
 
 func (p *portal) execute(maxRowCount int64, isSyncNext bool) (err error) {
 	text := p.prepared.text
-	p.keyCount = 0
+	p.keyCount, p.isCommitted = 0, false
 	p.counters, p.indexSizes = nil, nil
 	p.backend.BeginStatement(text, p.settings.Current)
 	err = p.statements.checkNotFailed(p.prepared)
@@ -42,6 +43,10 @@ func (p *portal) execute(maxRowCount int64, isSyncNext bool) (err error) {
 		}
 	}
 	p.backend.EndStatement()
+	if err != nil && p.isCommitted {
+		// Any other code tells a client that its transaction has rolled back.
+		err = errors.Join(sqlerror.New(pgerrcode.StatementCompletionUnknown, "the statement has committed, but its result could not be sent").WithDetail(err.Error()), err)
+	}
 	p.recordStatement(err)
 	if err != nil {
 		return convertPosition(err, text)
