@@ -152,11 +152,12 @@ func (q *Query) buildSorter(s *stage, step *plan.Sort) *sorter {
 func (q *Query) buildLookup(p *pipeline, input operator, s *stage) operator {
 	f := q.getFetcher(s)
 	result := &lookup{fetcher: f, input: bufferedInput{operator: input}, window: window{stageLayout: &s.stageLayout, fetcher: f}}
-	for _, earlier := range p.operators {
-		if source, isLookup := earlier.(*lookup); isLookup && s.prefetchSource != nil && source.step == s.prefetchSource.step {
+	for _, source := range p.lookups {
+		if s.prefetchSource != nil && source.step == s.prefetchSource.step {
 			source.allPrefetchTargets = append(source.allPrefetchTargets, result)
 		}
 	}
+	p.lookups = append(p.lookups, result)
 	return result
 }
 

@@ -199,6 +199,7 @@ func runProgram(ctx context.Context, t testing.TB, program *Program, s *fakeStor
 	s.tempFileBytes, s.workerCount = query.tempFileBytes, query.workerCount
 	require.Zero(t, options.TempDirectory.GetUsedBytes())
 	require.Zero(t, query.budget.usedBytes)
+	require.True(t, query.isReset())
 	require.Zero(t, s.openCount)
 	require.Equal(t, reservedBytes, options.Pool.GetReservedBytes())
 	return rows, err

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"ordex.invalid/ordex.git/internal/base/invariant"
 	"ordex.invalid/ordex.git/internal/base/keytable"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
@@ -24,7 +25,7 @@ type hashTable struct {
 	// overflow, unless nil, has all rows instead. A build that locks rows has none, since it is probed while it grows.
 	overflow  *spill.Table
 	packedRow []byte
-	// userCount is the number of open expansions.
+	// userCount is the number of open expansions, and of sections that have started workers.
 	userCount, probeCount int
 	// err ended a build of which some rows may have been emitted.
 	err error
@@ -125,6 +126,13 @@ func (h *hashTable) shareWith(worker *Query) *hashTable {
 	return &view
 }
 
+func (h *hashTable) removeUser() {
+	if invariant.Enabled {
+		invariant.Check(h.userCount > 0, "I16", "a hash join is closed twice")
+	}
+	h.userCount--
+}
+
 // discardReadAhead drops a table that no expansion has open. Its branch has lost, or a later task builds it again.
 func (h *hashTable) discardReadAhead() {
 	if h.userCount == 0 && (h.mayRebuild || h.probeCount == 0) {
@@ -176,7 +184,7 @@ func (h *hashJoinExpansion) stop() {}
 
 func (h *hashJoinExpansion) close() {
 	h.cursor.Close()
-	h.table.userCount--
+	h.table.removeUser()
 }
 
 func (h *hashJoinExpansion) start() error {

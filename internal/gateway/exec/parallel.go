@@ -61,6 +61,8 @@ type parallelBegin struct {
 	section     *section
 	account     *account
 	inputDemand demand
+	// sharedTables are those that workers probe. They stay until the section closes, since its own stages may have to repeat the workers' rows.
+	sharedTables map[*stage]*hashTable
 	parallelState
 }
 
@@ -111,8 +113,21 @@ func (b *parallelBegin) tryStartWorkers() bool {
 	if b.account == nil {
 		b.account = q.newAccount(b.section.stages[0], memoryForRows)
 	}
-	b.workers = q.startWorkers(b.section, b.account)
-	return b.workers != nil
+	if b.workers = q.startWorkers(b.section, b.account); b.workers == nil {
+		return false
+	}
+	b.sharedTables, _ = q.listHashTables(b.section.stages)
+	for _, table := range b.sharedTables {
+		table.userCount++
+	}
+	return true
+}
+
+func (b *parallelBegin) releaseTables() {
+	for _, table := range b.sharedTables {
+		table.removeUser()
+	}
+	b.sharedTables = nil
 }
 
 // stopWorkers keeps the unfinished input in unsent, and returns how many of its output rows have been emitted.
@@ -267,7 +282,11 @@ func (p *parallelEnd) skipGroup(depth int) {
 	}
 }
 
+func (p *parallelEnd) discardReadAhead() { p.local.discardReadAhead() }
+
 func (p *parallelEnd) close() {
 	p.returnToLocalStages()
+	p.local.close()
+	p.releaseTables()
 	p.parallelState, p.skipCount, p.isLocalInputCut = parallelState{}, 0, false
 }

@@ -1,12 +1,18 @@
 package exec
 
-import "ordex.invalid/ordex.git/internal/data/types"
+import (
+	"ordex.invalid/ordex.git/internal/base/invariant"
+	"ordex.invalid/ordex.git/internal/data/types"
+)
 
 // pipeline is a chain of operators that can be opened and closed many times in one query.
 type pipeline struct {
-	root      operator
+	root operator
+	// operators has those that the pipeline closes. No other pipeline lists them.
 	operators []operator
-	isOpen    bool
+	// lookups also has those of its sections, which can start each other's reads.
+	lookups []*lookup
+	isOpen  bool
 }
 
 // readAheadHolder holds memory whose contents can be read again.
@@ -19,6 +25,9 @@ func discardReadAheadOf(value any) {
 }
 
 func (p *pipeline) open(demand demand) {
+	if invariant.Enabled {
+		invariant.Check(!p.isOpen, "I16", "a pipeline is opened twice")
+	}
 	p.isOpen = true
 	p.root.open(demand)
 }

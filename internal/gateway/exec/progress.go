@@ -48,6 +48,8 @@ func (p *pipeline) addProgress(result *progress) {
 	}
 }
 
+func (p *parallelEnd) addProgress(result *progress) { p.local.addProgress(result) }
+
 func (l *lookup) addProgress(p *progress) {
 	positionCount := float64(l.window.positionCount)
 	if positionCount == 0 || p.fraction == 0 {

@@ -4,6 +4,10 @@ import (
 	"context"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/invariant"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
@@ -87,7 +91,9 @@ type Query struct {
 	receivedBytes   int
 	workCount       uint
 	isEnded         bool
-	err             error
+	// isInCall is set during Next, and stays set after a panic, which can leave any field in any state.
+	isInCall bool
+	err      error
 	// waitTime sums the waits, of which the first began at firstWaitStart after clockOrigin.
 	waitTime, firstWaitStart time.Duration
 	parallelEnds             []*parallelEnd
@@ -162,7 +168,16 @@ func (q *Query) evictBuffers() error {
 // Next returns the next row, which is valid until the next call. It returns a nil row only after the
 // last row of a complete result. An error is final. If ctx ends, the error is its cause.
 func (q *Query) Next(ctx context.Context) ([]types.Datum, error) {
-	q.ctx = ctx
+	if q.isInCall {
+		return nil, sqlerror.New(pgerrcode.InternalError, "the query cannot continue after an internal error")
+	}
+	q.ctx, q.isInCall = ctx, true
+	row, err := q.pullRow()
+	q.isInCall = false
+	return row, err
+}
+
+func (q *Query) pullRow() ([]types.Datum, error) {
 	for q.err == nil && !q.isEnded {
 		var e event
 		e, q.err = q.pipeline.root.next(true)
@@ -276,7 +291,11 @@ func (q *Query) Close() (keyCount int) {
 	keyCount = q.keyCount
 	q.context.StopCaching()
 	q.budget.close()
-	if q.profiles == nil {
+	isReset := !q.isInCall && q.isReset()
+	if invariant.Enabled {
+		invariant.Check(isReset || q.isInCall, "I16", "a closed query keeps state of its execution")
+	}
+	if isReset && q.profiles == nil {
 		clear(q.row)
 		clear(q.output)
 		q.options = Options{}
@@ -286,6 +305,16 @@ func (q *Query) Close() (keyCount int) {
 		q.program.idleQueries.Put(q)
 	}
 	return keyCount
+}
+
+// isReset reports whether the counters and flags that operators share have returned to those of a new query.
+func (q *Query) isReset() bool {
+	for _, state := range q.states {
+		if table, isTable := state.(*hashTable); isTable && table.userCount != 0 {
+			return false
+		}
+	}
+	return q.budget.usedBytes == q.options.OutputBytes && !q.budget.isSpeculative && !q.isConcurrent && q.meter == nil
 }
 
 func (q *Query) closeOperators() {

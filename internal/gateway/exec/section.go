@@ -38,8 +38,8 @@ func isRowWise(step plan.Step, isNested bool) bool {
 	case *plan.Filter, *plan.Project:
 		return true
 	case *plan.Lookup:
-		// Which entries a store combines depends on where its replies end.
-		return step.Pushdown == nil || !step.Pushdown.HasAggregation()
+		// Which entries a store combines depends on where its replies end. So do the rows that a termScan leaves to a later Filter.
+		return step.Terms == nil && (step.Pushdown == nil || !step.Pushdown.HasAggregation())
 	case *plan.HashJoin:
 		return !step.IsSorted && step.FilterKeyCount == 0
 	case *plan.Nested:
@@ -111,7 +111,8 @@ func (q *Query) appendSection(p *pipeline, input operator, s *section) operator 
 		input = q.appendOperator(p, input, member)
 	}
 	end := &parallelEnd{parallelBegin: begin, local: pipeline{root: input, operators: slices.Clone(p.operators[firstIndex:])}}
-	input, p.operators, q.parallelEnds = end, append(p.operators, end), append(q.parallelEnds, end)
+	// The stages belong to end alone, which opens and closes them as workers stop and start.
+	input, p.operators, q.parallelEnds = end, append(p.operators[:firstIndex], end), append(q.parallelEnds, end)
 	if ordered != nil {
 		input = &keyOrderEnd{input: bufferedInput{operator: input}, begin: ordered}
 		p.operators = append(p.operators, input)

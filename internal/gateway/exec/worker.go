@@ -114,16 +114,7 @@ func (q *Query) startWorkers(s *section, account *account) *workerGroup {
 		g.queries = append(g.queries, worker)
 		g.running.Go(func() { g.runWorker(ctx, worker) })
 	}
-	g.addTableUsers(1)
 	return g
-}
-
-// addTableUsers keeps the hash tables from being discarded while they are shared.
-func (g *workerGroup) addTableUsers(count int) {
-	tables, _ := g.owner.listHashTables(g.section.stages)
-	for _, table := range tables {
-		table.userCount += count
-	}
 }
 
 func (g *workerGroup) tryReserve() bool {
@@ -257,7 +248,6 @@ func (g *workerGroup) stop() {
 	g.cancel()
 	close(g.morsels)
 	g.running.Wait()
-	g.addTableUsers(-1)
 	g.account.releaseAll()
 	q.options.Workers.permits.Release(int64(len(g.queries)))
 	q.workerCount = max(q.workerCount, len(g.queries))
