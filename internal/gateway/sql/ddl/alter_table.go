@@ -34,6 +34,12 @@ func (s *statement) alterTable(node *pg.AlterTableStmt) error {
 	if err := table.CheckNotMaterialized("alter"); err != nil {
 		return err
 	}
+	// A recovery may ask for the removal of a unique constraint.
+	if action != pg.AlterTableType_AT_DropConstraint || len(node.Cmds) > 1 || dropsPrimaryKey(table, node.Cmds[0].GetAlterTableCmd()) {
+		if err := table.CheckVerified(); err != nil {
+			return err
+		}
+	}
 	return s.runAlterPasses(table, node.Cmds)
 }
 

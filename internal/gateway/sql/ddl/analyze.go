@@ -45,8 +45,11 @@ func (s *statement) analyzeTables(node *pg.VacuumStmt) error {
 
 // analyzeTable restarts the statement after a concurrent drop or rename only if isNamed. An ANALYZE of all tables could otherwise starve.
 func (s *statement) analyzeTable(table *catalog.Table, isNamed bool) error {
-	if s.isUnstaged(table.GetPrimaryIndex()) {
+	if s.isUnstaged(table.GetPrimaryIndex()) || table.IsUnverified && !isNamed {
 		return nil
+	}
+	if err := table.CheckVerified(); err != nil {
+		return err
 	}
 	collected, err := statistics.Collect(s.ctx, s.manager.client, s.manager.pool, s.host.GetReader(), table)
 	if err != nil {
@@ -81,6 +84,9 @@ func (m *Manager) ReplaceStatistics(ctx context.Context, timestamp uint64, lockT
 		for _, table := range schema.ListTables() {
 			if !isOutdated(table) {
 				continue
+			}
+			if err := table.CheckVerified(); err != nil {
+				return err
 			}
 			collected, err := statistics.Collect(ctx, m.client, m.pool, reader, table)
 			if err == nil {

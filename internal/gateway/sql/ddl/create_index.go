@@ -61,6 +61,9 @@ func (s *statement) createIndex(node *pg.IndexStmt) error {
 		return sqlerror.New(pgerrcode.ActiveSQLTransaction, "CREATE INDEX CONCURRENTLY cannot run inside a transaction block")
 	}
 	table, err := s.resolveTable(node.Relation)
+	if err == nil {
+		err = table.CheckVerified()
+	}
 	if err != nil {
 		return err
 	}

@@ -56,6 +56,12 @@ func (s *statement) alterEnum(node *pg.AlterEnumStmt) error {
 		return err
 	}
 	object := entry.(*catalog.Object)
+	// A new label could get the key of a lost one, which the rows of an unverified table still have.
+	for _, table := range s.schema.ListTables() {
+		if table.IsUnverified && slices.Contains(catalog.ListReferencedIDs(table), object.ID) {
+			return table.CheckVerified()
+		}
+	}
 	enum := *object.GetEnumType().GetEnum()
 	if err := checkNewLabel(&enum, node.NewVal); err != nil {
 		return s.skipOrFail(err, node.SkipIfNewValExists && sqlerror.HasCode(err, pgerrcode.DuplicateObject))

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -44,7 +45,7 @@ func (s *statement) addForeignKey(tableName string, constraint tableConstraint) 
 	child, _ := s.schema.GetTable(tableName)
 	parent, err := s.findTable(s.qualifyHiddenTable(constraint.Pktable), catalog.References)
 	if err == nil {
-		err = parent.CheckNotMaterialized("refer to")
+		err = cmp.Or(parent.CheckNotMaterialized("refer to"), parent.CheckVerified())
 	}
 	if err != nil {
 		return err

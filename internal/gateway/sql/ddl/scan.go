@@ -43,6 +43,9 @@ func (s *statement) scanRows(reader *kv.Reader, table *catalog.Table, visit func
 // scanIndex calls visit for each entry of index in span, with a table row in which positions are set.
 func (s *statement) scanIndex(reader *kv.Reader, table *catalog.Table, index *catalog.Index, positions []int, span keySpan,
 	visit func(row []types.Datum) error) error {
+	if err := table.CheckVerified(); err != nil {
+		return err
+	}
 	if span.start == nil {
 		span.start = encoding.AppendIndexID(nil, index.ID)
 	}
