@@ -3,6 +3,7 @@ package meta
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -75,4 +76,22 @@ func (s *server) findSurvivors(ctx context.Context, groupID uint32, storeIDs []u
 		nodes = append(nodes, replication.Node{ID: storeID, Address: s.machine.GetView().Topology.GetStore(storeID).Address})
 	}
 	return replication.NewCoordinator(s.node).FindSurvivors(ctx, groupID, directory{s}.GetRequiredPosition(groupID), nodes)
+}
+
+// checkStoreHistory refuses a store that only lost entries have registered, unless a closed group may need it and its ID is the next.
+// It can have the last copy of a discarded group, which must neither be used nor deleted.
+func (s *server) checkStoreHistory(ctx context.Context, request *metapb.RegisterStoreRequest) error {
+	recovery := s.machine.GetRecovery()
+	if request.StoreId == 0 || !recovery.GetHasOutdatedCatalog() || recovery.IsMetaBehind {
+		return nil
+	}
+	// A deposed leader may not know the store.
+	if _, err := s.replica.ReadIndex(ctx); err != nil {
+		return metapb.ErrRetry
+	}
+	topology := s.machine.GetView().Topology
+	if topology.GetStore(request.StoreId).GetDiskId() == request.DiskId || len(recovery.Survivors) > 0 && int(request.StoreId) == len(topology.Stores) {
+		return nil
+	}
+	return fmt.Errorf("store %d joined the cluster in a history that 'ordex admin recover' has discarded; start it on an empty data directory", request.StoreId)
 }

@@ -27,6 +27,8 @@ const (
 	minSurveyDuration, maxSurveyDuration = 4 * metapb.HeartbeatInterval, 20 * metapb.HeartbeatInterval
 	inspectionTimeout                    = 5 * time.Second
 	concurrentInspectionCount            = 32
+	// lostGroupIDCount exceeds the number of groups that only lost entries and silent stores know. A topology has a slot per ID.
+	lostGroupIDCount = 1 << 12
 )
 
 // storeSurvey is the leader of a meta that is behind the stores. It learns the stores and groups from them, and serves nothing else.
@@ -115,7 +117,9 @@ func (s *storeSurvey) listHolders(topology *feed.Topology) map[uint32][]uint32 {
 	}
 	for _, storeID := range slices.Sorted(maps.Keys(s.reports)) {
 		for _, replica := range s.reports[storeID].GetReplicas() {
-			if group := topology.GetGroup(replica.GroupId); (group == nil || !group.IsDropped) && !slices.Contains(holders[replica.GroupId], storeID) {
+			// An ID that an earlier recovery has skipped is of a discarded group.
+			group, isNew := topology.GetGroup(replica.GroupId), int(replica.GroupId) >= len(topology.Groups)
+			if (isNew || group != nil && !group.IsDropped) && !slices.Contains(holders[replica.GroupId], storeID) {
 				holders[replica.GroupId] = append(holders[replica.GroupId], storeID)
 			}
 		}
@@ -150,6 +154,12 @@ func (s *storeSurvey) buildCommand(ctx context.Context) *metapb.BeginRecoveryCom
 		})
 	}
 	_ = inspections.Wait() // None fails.
+	lastGroupID := uint32(len(view.Topology.Groups))
+	for _, record := range command.Groups {
+		lastGroupID = max(lastGroupID, record.Id)
+	}
+	// New groups get the IDs after this record's, so that no replica or required position of a lost group passes for theirs.
+	command.Groups = append(command.Groups, state.NewDroppedRecord(lastGroupID+lostGroupIDCount, 1))
 	return command
 }
 

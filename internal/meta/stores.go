@@ -110,6 +110,9 @@ func (t *storeTracker) getGroupReport(groupID uint32) *metapb.GroupReport {
 
 // registerStore refuses a second process with a store's ID while the first answers (I23).
 func (s *server) registerStore(ctx context.Context, request *metapb.RegisterStoreRequest) (*metapb.RegisterStoreReply, error) {
+	if err := s.checkStoreHistory(ctx, request); err != nil {
+		return nil, err
+	}
 	for _, store := range s.machine.GetView().Topology.ListStores() {
 		if store.DiskId != request.DiskId || store.Address == request.Address {
 			continue

@@ -124,3 +124,17 @@ func FuzzApplyReply(f *testing.F) {
 		}
 	})
 }
+
+func TestCompleteViewRetiresTheGroupsAndStoresThatItLacks(t *testing.T) {
+	discarded, recovered, follower := newSource(t), newSource(t), NewFollower(nil)
+	require.NoError(t, discarded.view.Apply(&metapb.Update{
+		Groups: []*replicationpb.GroupRecord{{Id: 2, StoreIds: []uint32{4}}}, Stores: []*metapb.Store{{Id: 4, Live: true}},
+	}))
+	require.NoError(t, follower.ApplyReply(discarded.buildReply(t, 0)))
+	recovered.commit(1)
+	require.NoError(t, follower.ApplyReply(recovered.buildReply(t, 0)))
+	topology := follower.GetView().Topology
+	require.Equal(t, []*Group{topology.GetGroup(1)}, topology.ListGroups())
+	require.True(t, topology.GetGroup(2).IsDropped)
+	require.False(t, topology.GetStore(4).Live)
+}

@@ -201,6 +201,7 @@ func (v *View) Apply(update *metapb.Update) error {
 	}
 	if update.Complete {
 		v.Catalog, v.Ranges, v.Announcements = &Catalog{}, rangemap.Map{}, Announcements{}
+		v.Topology = v.Topology.retireAll()
 	}
 	if update.AnnouncementVersion != 0 {
 		v.Announcements = v.Announcements.change(update.AnnouncementVersion, update.Announcements)
@@ -234,6 +235,20 @@ func (t *Topology) change(groups []*replicationpb.GroupRecord, stores []*metapb.
 		result.Stores[store.Id] = store
 	}
 	return result
+}
+
+// retireAll marks every group as dropped and every store as removed. Those that a complete update lacks stay so: a recovery
+// has discarded them, but open transactions can still name them.
+func (t *Topology) retireAll() *Topology {
+	var groups []*replicationpb.GroupRecord
+	for _, group := range t.ListGroups() {
+		groups = append(groups, &replicationpb.GroupRecord{Id: group.Id, IsDropped: true})
+	}
+	var stores []*metapb.Store
+	for _, store := range t.ListStores() {
+		stores = append(stores, &metapb.Store{Id: store.Id, Address: store.Address, Zone: store.Zone, Membership: metapb.Membership_MEMBERSHIP_REMOVED})
+	}
+	return t.change(groups, stores)
 }
 
 // BuildCompleteUpdate returns the update that turns any earlier view into v.

@@ -42,8 +42,10 @@ type Recovery struct {
 	LaggingGroupIds []uint32 `protobuf:"varint,8,rep,packed,name=lagging_group_ids,json=laggingGroupIds,proto3" json:"lagging_group_ids,omitempty"`
 	// has_outdated_catalog means that stores may have rows from after a lost schema change.
 	HasOutdatedCatalog bool `protobuf:"varint,9,opt,name=has_outdated_catalog,json=hasOutdatedCatalog,proto3" json:"has_outdated_catalog,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// min_job_id exceeds the IDs of lost jobs. From cluster version 5 on.
+	MinJobId      uint64 `protobuf:"varint,10,opt,name=min_job_id,json=minJobId,proto3" json:"min_job_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -137,6 +139,13 @@ func (x *Recovery) GetHasOutdatedCatalog() bool {
 		return x.HasOutdatedCatalog
 	}
 	return false
+}
+
+func (x *Recovery) GetMinJobId() uint64 {
+	if x != nil {
+		return x.MinJobId
+	}
+	return 0
 }
 
 // GroupLoss replaces the required position of a group. It applies only while that has not changed.
@@ -457,7 +466,7 @@ var File_internal_api_metapb_recovery_proto protoreflect.FileDescriptor
 const file_internal_api_metapb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/api/metapb/recovery.proto\x12\n" +
-	"ordex.meta\x1a!internal/api/metapb/records.proto\x1a*internal/api/replicationpb/placement.proto\"\x9a\x03\n" +
+	"ordex.meta\x1a!internal/api/metapb/records.proto\x1a*internal/api/replicationpb/placement.proto\"\xb8\x03\n" +
 	"\bRecovery\x12$\n" +
 	"\x0eis_meta_behind\x18\x01 \x01(\bR\fisMetaBehind\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x1e\n" +
@@ -467,7 +476,10 @@ const file_internal_api_metapb_recovery_proto_rawDesc = "" +
 	"\x16has_outdated_sequences\x18\x06 \x01(\bR\x14hasOutdatedSequences\x124\n" +
 	"\x16unverified_table_count\x18\a \x01(\rR\x14unverifiedTableCount\x12*\n" +
 	"\x11lagging_group_ids\x18\b \x03(\rR\x0flaggingGroupIds\x120\n" +
-	"\x14has_outdated_catalog\x18\t \x01(\bR\x12hasOutdatedCatalog\"o\n" +
+	"\x14has_outdated_catalog\x18\t \x01(\bR\x12hasOutdatedCatalog\x12\x1c\n" +
+	"\n" +
+	"min_job_id\x18\n" +
+	" \x01(\x04R\bminJobId\"o\n" +
 	"\tGroupLoss\x120\n" +
 	"\brequired\x18\x01 \x01(\v2\x14.ordex.meta.PositionR\brequired\x120\n" +
 	"\bsurvivor\x18\x02 \x01(\v2\x14.ordex.meta.PositionR\bsurvivor\"\xd6\x01\n" +

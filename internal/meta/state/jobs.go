@@ -24,6 +24,14 @@ func (s *state) newJobReply(job *jobRecord) *metapb.JobReply {
 	return reply
 }
 
+func (s *state) getNextJobID() uint64 {
+	nextID := uint64(1)
+	if len(s.jobs) > 0 {
+		nextID += s.jobs[len(s.jobs)-1].Id
+	}
+	return max(nextID, s.recovery.MinJobId)
+}
+
 func (s *state) beginJob(request *metapb.BeginJobRequest) (*metapb.JobReply, error) {
 	if !request.Job.IsOpen() {
 		return nil, errors.New("the request has no open job")
@@ -37,10 +45,7 @@ func (s *state) beginJob(request *metapb.BeginJobRequest) (*metapb.JobReply, err
 		}
 	}
 	job := newJobRecord(request.Job)
-	job.Id = 1
-	if len(s.jobs) > 0 {
-		job.Id += s.jobs[len(s.jobs)-1].Id
-	}
+	job.Id = s.getNextJobID()
 	jobs := append(slices.Clone(s.jobs), job).withoutOldJobs(s.view.GCWatermark)
 	if len(jobs) > maxJobCount {
 		return nil, fmt.Errorf("the cluster has reached its limit of %d open or just ended jobs", maxJobCount)

@@ -15,6 +15,11 @@ import (
 // droppedEpoch makes meta refuse every position of a dropped group.
 const droppedEpoch = math.MaxUint32
 
+// NewDroppedRecord returns the record of a dropped group.
+func NewDroppedRecord(groupID uint32, recordVersion uint64) *replicationpb.GroupRecord {
+	return &replicationpb.GroupRecord{Id: groupID, Version: recordVersion, Epoch: droppedEpoch, IsDropped: true}
+}
+
 // findUsedGroups returns the groups that own keys which a snapshot can still read.
 func findUsedGroups(view *feed.View, droppedIndexes map[uint32]uint64) map[uint32]bool {
 	isUsed := map[uint32]bool{}
@@ -34,7 +39,7 @@ func (m *Machine) BuildDroppedRecords(groups []*feed.Group) (records []*replicat
 	isUsed := findUsedGroups(&view, droppedIndexes)
 	for _, group := range groups {
 		if !isUsed[group.Id] {
-			records = append(records, &replicationpb.GroupRecord{Id: group.Id, Version: group.Version + 1, Epoch: droppedEpoch, IsDropped: true})
+			records = append(records, NewDroppedRecord(group.Id, group.Version+1))
 		}
 	}
 	return records

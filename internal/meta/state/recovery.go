@@ -13,6 +13,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/meta/advisory"
 )
@@ -23,7 +24,7 @@ const (
 	lostTimestampCount = 1 << 28
 	// lostIDCount is for moves and advisory owners.
 	lostIDCount = 1 << 28
-	// LostVersionCount is for versions, and for the IDs of gateways and of the catalog, which are short.
+	// LostVersionCount is for versions, and for the IDs of gateways, of jobs and of the catalog, which are short.
 	LostVersionCount = 1 << 16
 )
 
@@ -73,6 +74,8 @@ func (s *state) beginRecovery(request *metapb.BeginRecoveryCommand) (*metapb.Emp
 	s.view.GCWatermark = s.view.Timestamp
 	s.invalidateSlots(s.view.Timestamp, recoveryReason)
 	s.history.dropBelow(s.view.Timestamp)
+	// Every gateway is behind the new log, so it gets the complete view and discards its cached rows.
+	s.log = feed.NewLog(s.view.Timestamp)
 	return &metapb.Empty{}, nil
 }
 
@@ -84,12 +87,14 @@ func (s *state) isOutdatedLoss(loss *metapb.GroupLoss) bool {
 // skipLostEntries brings meta ahead of the stores and the gateways.
 func (s *state) skipLostEntries(request *metapb.BeginRecoveryCommand) {
 	s.view.Timestamp = max(s.view.Timestamp, request.NewestTimestamp) + lostTimestampCount
-	// Every gateway is now behind the log, and gets the complete view.
 	s.log = feed.NewLog(s.view.Timestamp)
 	for _, name := range []string{metapb.GatewayIDCounter, metapb.CatalogIDCounter} {
 		s.counters[name] += LostVersionCount
 	}
 	s.moves.lastID += lostIDCount
+	if s.clusterVersion >= uint32(version.Correctness) {
+		s.recovery.MinJobId = s.getNextJobID() + LostVersionCount
+	}
 	s.changeLog.Capture.Generation += LostVersionCount
 	s.changeLog.CapturingGroupIds = nil
 	owners := s.advisoryLocks.Encode()

@@ -17,6 +17,11 @@ func (c *Client) BeginRecovery(ctx context.Context, plan *RecoveryPlan) error {
 	return c.beginRecovery(ctx, plan)
 }
 
+func (c *Client) WaitForReopening(ctx context.Context) error {
+	_, err := c.waitForReopening(ctx, nil)
+	return err
+}
+
 // ReadRows returns the entries of a table's primary index.
 func (c *Client) ReadRows(ctx context.Context, tableName string) (rows []keyValue, err error) {
 	layout, err := c.GetLayout(ctx, tableName)
