@@ -13,9 +13,14 @@ func ListImplicitNames(entry Entry) (keys []string) {
 	return append(keys, KindType.getKey(entry.GetKey()))
 }
 
-// ListNames returns the key of the entry, those of its public indexes, and its implicit names.
+// ListNames returns the implicit and the explicit names of the entry.
 func ListNames(entry Entry) []string {
-	keys := append(ListImplicitNames(entry), entry.GetKey())
+	return append(ListImplicitNames(entry), ListExplicitNames(entry)...)
+}
+
+// ListExplicitNames returns the key of the entry and those of its public indexes, which meta keeps unique.
+func ListExplicitNames(entry Entry) []string {
+	keys := []string{entry.GetKey()}
 	if table, isTable := entry.(*Table); isTable {
 		keys = append(keys, table.listIndexNames()...)
 	}

@@ -2,6 +2,7 @@ package ddl_test
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 
@@ -50,4 +51,44 @@ func TestTableThatSharesItsNameWithAnEnumCanBeAltered(t *testing.T) {
 	client.Expect("ALTER TABLE items ADD id int UNIQUE", "ALTER TABLE")
 	client.Expect("CREATE INDEX ON items (amount)", "CREATE INDEX")
 	client.Expect("ALTER TYPE items ADD VALUE 'b'", "ALTER TYPE")
+}
+
+// PostgreSQL makes the second creator wait. Ordex lets it commit, so the first must fail before it uses the name again.
+func TestTransactionCannotChangeAnotherOwnerOfItsName(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	first, second := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
+	const (
+		createParent = "CREATE TABLE taken (a text, b text, id int PRIMARY KEY); CREATE TABLE child (id int REFERENCES taken)"
+		createSchema = "CREATE SCHEMA taken; CREATE TABLE taken.orders (id int)"
+		createIndex  = "CREATE TABLE other (id int); CREATE UNIQUE INDEX taken ON other (id)"
+		listEntries  = "SELECT statement FROM ordex_dump_statements"
+	)
+	for _, test := range []struct{ kind, own, concurrent, code string }{
+		{"SCHEMA", "CREATE SCHEMA taken", createSchema, "42P06"},
+		{"SCHEMA", "ALTER SCHEMA spare RENAME TO taken", createSchema, "42P06"},
+		{"TABLE", "CREATE TABLE taken (id int)", createParent, "42P07"},
+		{"TABLE", "ALTER TABLE items RENAME TO taken", createParent, "42P07"},
+		{"TABLE", "CREATE TABLE spare.taken (id int); ALTER TABLE spare.taken SET SCHEMA public", createParent, "42P07"},
+		{"TABLE", "CREATE TABLE taken (id int)", createIndex, "42P07"},
+		{"INDEX", "CREATE INDEX taken ON items (id)", createIndex, "42P07"},
+		{"INDEX", "CREATE INDEX taken ON items (id)", createParent, "42P07"},
+		{"VIEW", "CREATE VIEW taken AS SELECT 1", createParent, "42P07"},
+		{"MATERIALIZED VIEW", "CREATE MATERIALIZED VIEW taken AS SELECT 1", createParent, "42P07"},
+		{"SEQUENCE", "CREATE SEQUENCE taken", "CREATE SEQUENCE taken; CREATE TABLE other (id int DEFAULT nextval('taken'))", "42P07"},
+		{"TYPE", "CREATE TYPE taken AS ENUM ()", "CREATE TYPE taken AS ENUM (); CREATE TABLE other (id int, state taken)", "42710"},
+		{"PUBLICATION", "CREATE PUBLICATION taken", "CREATE PUBLICATION taken FOR ALL TABLES", "42710"},
+		{"ROLE", "CREATE ROLE taken", "CREATE ROLE taken; GRANT SELECT ON items TO taken", "42710"},
+	} {
+		for _, ending := range []string{"DROP %s taken CASCADE", "ALTER %s taken RENAME TO finished"} {
+			second.MustRun(`DROP SCHEMA IF EXISTS public, spare, taken CASCADE; DROP PUBLICATION IF EXISTS taken; DROP ROLE IF EXISTS taken;
+				CREATE SCHEMA public; CREATE SCHEMA spare; CREATE TABLE items (id int)`)
+			first.MustRun("BEGIN; " + test.own)
+			second.MustRun(test.concurrent)
+			expected := second.MustRun(listEntries)
+			first.Expect(strings.Replace(fmt.Sprintf(ending, test.kind), "ROLE taken CASCADE", "ROLE taken", 1), "ERROR "+test.code)
+			first.MustRun("COMMIT")
+			require.Equal(t, expected, first.MustRun(listEntries), "%s; %s", test.own, ending)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"errors"
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
@@ -18,18 +19,17 @@ func (t *Transaction) Rebase(committed *catalog.Catalog) (*catalog.Catalog, erro
 	for _, change := range t.objectChanges {
 		replaced, added = appendEntry(replaced, change.committed), appendEntry(added, change.working)
 	}
-	replacedIDs, addedKeys := map[uint32]bool{}, map[string]bool{}
+	replacedIDs := map[uint32]bool{}
 	for _, entry := range replaced {
 		if current := committed.GetEntry(entry.GetID()); current == nil || current.GetVersion() != entry.GetVersion() {
 			return nil, NewConcurrentChangeError(entry)
 		}
 		replacedIDs[entry.GetID()] = true
 	}
-	for _, entry := range added {
-		addedKeys[entry.GetKey()] = true
+	entries := slices.DeleteFunc(committed.ListEntries(), func(entry catalog.Entry) bool { return replacedIDs[entry.GetID()] })
+	if err := checkNamesAreFree(added, entries); err != nil {
+		return nil, err
 	}
-	// The commit reports a name that another transaction has taken.
-	entries := slices.DeleteFunc(committed.ListEntries(), func(entry catalog.Entry) bool { return replacedIDs[entry.GetID()] || addedKeys[entry.GetKey()] })
 	// An unchanged catalog keeps its version, and so its cached plans.
 	if rebased := catalog.NewFromEntries(t.newPrivateVersion(), append(entries, added...)); !slices.Equal(rebased.ListEntries(), t.schema.ListEntries()) {
 		if err := t.checkRequirements(committed); err != nil {
@@ -39,6 +39,33 @@ func (t *Transaction) Rebase(committed *catalog.Catalog) (*catalog.Catalog, erro
 	}
 	t.baseVersion = committed.Version
 	return t.schema, nil
+}
+
+// errNameTaken marks the error about a name that a concurrent transaction has taken.
+var errNameTaken = errors.New("a concurrent transaction has taken the name")
+
+// checkNamesAreFree fails if one of others has a name of added. No catalog can have both, since statements, foreign keys and the
+// members of a schema find an entry by its name.
+func checkNamesAreFree(added, others []catalog.Entry) error {
+	addedByName := map[string]catalog.Entry{}
+	for _, entry := range added {
+		for _, name := range catalog.ListExplicitNames(entry) {
+			addedByName[name] = entry
+		}
+	}
+	for _, other := range others {
+		for _, name := range catalog.ListExplicitNames(other) {
+			entry := addedByName[name]
+			if entry == nil || name == "" {
+				continue
+			}
+			if !entry.GetKind().IsRelation() {
+				name = entry.GetName()
+			}
+			return errors.Join(entry.GetKind().NewDuplicateError(name).WithDetail("A concurrent transaction has committed that name."), errNameTaken)
+		}
+	}
+	return nil
 }
 
 // SaveBase returns a function that undoes the calls of Rebase since. Rebasing onto the earlier catalog would fail, since it

@@ -43,6 +43,10 @@ func (l backgroundLocker) GetLocks() *objectlock.Holder { return l.holder }
 var ErrChangedDuringLockWait = errors.New("the catalog changed during a wait for a table lock")
 
 func markLockWaitConflict(err error) error {
+	if errors.Is(err, errNameTaken) {
+		// The next attempt sees the name, and applies IF NOT EXISTS or OR REPLACE.
+		err = sqlerror.New(pgerrcode.SerializationFailure, sqlerror.Convert(err).Message)
+	}
 	if sqlerror.HasCode(err, pgerrcode.SerializationFailure) {
 		return errors.Join(err, ErrChangedDuringLockWait)
 	}
