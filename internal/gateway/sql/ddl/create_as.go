@@ -15,8 +15,8 @@ import (
 
 // TableLoad connects CREATE TABLE AS, CREATE MATERIALIZED VIEW and REFRESH, which leave an empty table, with the session, which writes its rows.
 type TableLoad struct {
-	// Columns describes the rows of a new table.
-	Columns []planner.ResultColumn
+	// PlanQuery plans the query of a new table under the transaction's catalog, for each attempt, and returns its columns.
+	PlanQuery func() ([]planner.ResultColumn, error)
 	// TableID is set by the statement, unless IF NOT EXISTS skips it.
 	TableID uint32
 }
@@ -26,15 +26,21 @@ type TableLoader interface{ GetTableLoad() *TableLoad }
 
 func (s *statement) createTableAs(node *pg.CreateTableAsStmt) (err error) {
 	into, load := node.Into, s.evaluation.Session.(TableLoader).GetTableLoad()
+	load.TableID = 0
+	columns, err := load.PlanQuery()
+	if err != nil {
+		return err
+	}
+	s.plannedVersion = new(s.baseVersion)
 	table, err := s.newTable(&pg.CreateStmt{Relation: into.Rel, Tablespacename: into.TableSpaceName, AccessMethod: into.AccessMethod, Oncommit: into.OnCommit})
 	if err != nil {
 		return s.skipIfDuplicate(err, node.IfNotExists)
 	}
 	names := syntaxtree.ListNames(into.ColNames)
-	if len(names) > len(load.Columns) {
+	if len(names) > len(columns) {
 		return sqlerror.New(pgerrcode.SyntaxError, "too many column names were specified")
 	}
-	for position, result := range load.Columns {
+	for position, result := range columns {
 		column := catalog.Column{Name: result.Name}
 		if position < len(names) {
 			column.Name = names[position]

@@ -30,6 +30,8 @@ type statement struct {
 	deferredDefaults map[int]*pg.Node
 	// likeClauses has those of a new table whose columns have been added.
 	likeClauses []likeClause
+	// plannedVersion is the committed catalog under which the query of a new table was planned, or nil.
+	plannedVersion *uint64
 }
 
 var grantCommands = map[bool]string{true: "GRANT", false: "REVOKE"}
@@ -153,7 +155,11 @@ func (t *Transaction) executeOnce(ctx context.Context, node *pg.Node, evaluation
 	}
 	// A statement of several steps has cleared it, but is still the only one of its transaction.
 	s.isOnlyStatement = isOnlyStatement
-	return s.lockChangedTables()
+	if err := s.lockChangedTables(); err != nil || s.plannedVersion == nil || *s.plannedVersion == s.baseVersion {
+		return err
+	}
+	// The next attempt has the locks, and so keeps its snapshot.
+	return markLockWaitConflict(sqlerror.New(pgerrcode.SerializationFailure, "the schema has changed since the query was planned"))
 }
 
 func (s *statement) executeNode(node *pg.Node) error {

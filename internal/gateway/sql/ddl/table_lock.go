@@ -167,7 +167,8 @@ func (s *statement) lockChangedTables() error {
 		}
 		change.protectStaleRead()
 		s.dropAbandonedChecks(s.ctx, change.working)
-		isDiscarded := change.working == nil || change.isTruncated
+		// REFRESH discards no row that a client has written.
+		isDiscarded := change.working == nil || change.isTruncated && change.working.Materialized == nil
 		if isDiscarded && s.host.IsCopyOutdated(change.committed) {
 			return NewConcurrentChangeError(change.committed)
 		}

@@ -187,6 +187,10 @@ func (p *portal) openQuery(plan *cachedPlan, isAnalyzed bool) (*exec.Query, erro
 		p.transaction.RecordReads(plan.Statement)
 		p.queryRead = p.transaction.GetQueryRead()
 	}
+	if p.doDepth > 0 && getResultColumns(plan.Statement) != nil {
+		// Variables can take the rows to any table.
+		p.transaction.RecordCopy(plan.Statement, 0)
+	}
 	// The statement of a foreign key may run at a later snapshot, and writes only after the client's.
 	if isWriting(plan) && !p.isInternal {
 		p.portals.startOthers(p)

@@ -2,42 +2,35 @@ package session
 
 import (
 	"cmp"
+	"slices"
 
+	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 )
 
-// runCreateAs runs CREATE TABLE AS or CREATE MATERIALIZED VIEW. The query starts first, so that the new name cannot hide one that it uses.
-func (p *portal) runCreateAs(prepared *preparedStatement, node *pg.CreateTableAsStmt, isLast bool) error {
+// runCreateAs runs CREATE TABLE AS or CREATE MATERIALIZED VIEW. The query is planned before the table exists, so that the new name
+// cannot hide one that it uses. It starts after the statement's locks, which can move the snapshot.
+func (p *portal) runCreateAs(prepared *preparedStatement, node *pg.CreateTableAsStmt, isLast bool) (err error) {
 	p.command = ddl.GetCommand(prepared.utility)
-	isOnlyStatement := isLast && !p.transaction.IsSnapshotUsed()
-	plan, err := p.getExecutablePlan(prepared)
-	if err := cmp.Or(p.transaction.CheckWritable(p.command), err); err != nil {
-		return err
-	}
-	if err := checkLoadedQuery(plan, node.Objtype == pg.ObjectType_OBJECT_MATVIEW); err != nil {
-		return err
-	}
-	defer p.closeQuery()
-	if !node.Into.SkipData {
-		if p.query, err = p.openQuery(plan, false); err == nil {
-			p.transaction.RecordCopy(plan.Statement, 0)
-			err = p.detachReader()
+	var plan *cachedPlan
+	load := &ddl.TableLoad{PlanQuery: func() (_ []planner.ResultColumn, err error) {
+		if plan, err = p.getExecutablePlan(prepared); err != nil {
+			return nil, err
 		}
-	}
-	load := &ddl.TableLoad{Columns: plan.Columns}
-	if err == nil {
-		err = p.runSchemaStatement(prepared.utility, isOnlyStatement, load)
-	}
-	if err != nil || load.TableID == 0 || node.Into.SkipData {
+		return plan.Columns, checkLoadedQuery(plan, node.Objtype == pg.ObjectType_OBJECT_MATVIEW)
+	}}
+	if err := p.runSchemaStatement(prepared.utility, isLast && !p.transaction.IsSnapshotUsed(), load); err != nil || load.TableID == 0 || node.Into.SkipData {
 		return err
 	}
 	p.command = "SELECT"
-	p.rowCount, err = p.loadTable(load.TableID)
+	p.rowCount, err = p.loadTable(plan, load.TableID)
 	return err
 }
 
@@ -56,10 +49,7 @@ func (p *portal) runRefresh(prepared *preparedStatement, node *pg.RefreshMatView
 		return err
 	}
 	defer p.transaction.ActAsOwner(load.TableID)()
-	defer p.closeQuery()
-	if p.query, err = p.openQuery(plan, false); err == nil {
-		_, err = p.loadTable(load.TableID)
-	}
+	_, err = p.loadTable(plan, load.TableID)
 	return err
 }
 
@@ -74,11 +64,28 @@ func checkLoadedQuery(plan *cachedPlan, isOfView bool) error {
 	return nil
 }
 
-// loadTable writes the rows of p.query to the table that the statement has created or emptied.
-func (p *portal) loadTable(tableID uint32) (rowCount int64, err error) {
+// checkLoadedTypes refuses a materialized view whose query does not give its columns, which release 0.4 could create.
+func checkLoadedTypes(plan *cachedPlan, table *catalog.Table) error {
+	hasType := func(result planner.ResultColumn, position int) bool {
+		return result.Type.Base().IsVersionOf(table.Columns[position].Type.Base())
+	}
+	if slices.EqualFunc(plan.Columns, table.ListVisibleColumns(), hasType) {
+		return nil
+	}
+	return sqlerror.Newf(pgerrcode.DatatypeMismatch, `the query of "%s" does not return the types of its columns`, table.Name).
+		WithHint("Drop the materialized view, and create it again.")
+}
+
+// loadTable writes the rows of plan to the table that the statement has created or emptied.
+func (p *portal) loadTable(plan *cachedPlan, tableID uint32) (rowCount int64, err error) {
 	ctx, host := p.getContext(), functionHost{p.components}
+	defer p.closeQuery()
+	if p.query, err = p.openQuery(plan, false); err != nil {
+		return 0, err
+	}
+	p.transaction.RecordCopy(plan.Statement, tableID)
 	table, err := p.transaction.BeginTableLoad(ctx, tableID)
-	if err != nil {
+	if err := cmp.Or(err, checkLoadedTypes(plan, table)); err != nil {
 		return 0, err
 	}
 	target, err := newCopyTarget(table, nil)

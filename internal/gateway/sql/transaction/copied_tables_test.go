@@ -12,6 +12,7 @@ func TestCopiedTables(t *testing.T) {
 		"a writer that also changes the table keeps its row": testWriterChangesCopiedTable,
 		"a replacement of the copied rows stays":             testCopiedTableIsReplaced,
 		"a change that leaves the rows is tolerated":         testCopiedTableKeepsRows,
+		"a copy through variables or REFRESH is protected":   testIndirectCopy,
 	})
 }
 
@@ -55,5 +56,31 @@ func testCopiedTableKeepsRows(c clientPair) {
 		c.second.MustRun("DROP TABLE parts")
 		c.first.MustRun(ownChange + swapItems + "; COMMIT")
 		c.first.Expect("SELECT id, amount FROM items", "1|100")
+	}
+}
+
+func testIndirectCopy(c clientPair) {
+	const declare, store = "DO $$ DECLARE item record; ids int[]; BEGIN ", "INSERT INTO new_items SELECT unnest(ids); END $$"
+	const loop = " LOOP INSERT INTO new_items VALUES (item.id); END LOOP; END $$"
+	for _, copyRows := range []string{
+		declare + "FOR item IN SELECT * FROM items" + loop,
+		declare + "FOR item IN EXECUTE 'TABLE item_view'" + loop,
+		declare + "FOR item IN UPDATE items SET amount = 0 RETURNING id" + loop,
+		declare + "ids := ARRAY(SELECT id FROM items); " + store,
+		declare + "BEGIN SELECT array_agg(id) INTO ids FROM items; PERFORM 1 / 0; EXCEPTION WHEN OTHERS THEN END; " + store,
+		"REFRESH MATERIALIZED VIEW report",
+	} {
+		for _, isConcurrent := range []bool{false, true} {
+			c.first.MustRun(createItems + `; CREATE TABLE new_items (id int); CREATE VIEW item_view AS TABLE items;
+				CREATE MATERIALIZED VIEW report AS TABLE item_view`)
+			c.first.MustRun(beginReadCommitted + copyRows)
+			expectedOutcome, expectedCount := "COMMIT", "0"
+			if isConcurrent {
+				c.second.MustRun(insertItem)
+				expectedOutcome, expectedCount = "ERROR 40001", "2"
+			}
+			require.Contains(c.t, c.first.Run("TRUNCATE items; COMMIT"), expectedOutcome, copyRows)
+			c.first.Expect("ROLLBACK; SELECT count(*) FROM items", "ROLLBACK\n"+expectedCount)
+		}
 	}
 }

@@ -153,7 +153,10 @@ func (t *Transaction) RunInSavepoint(ctx context.Context, run func() error) (fai
 	if failure = run(); failure != nil && ctx.Err() == nil {
 		defer t.setStatus(t.GetStatus())
 		t.keyChanges = nil
+		// The variables of the caller keep the rows that run has read.
+		reads := t.effects.reads
 		err = t.RollBackTo(ctx, name)
+		t.effects.reads = reads
 	}
 	return failure, cmp.Or(err, t.ReleaseSavepoint(name), context.Cause(ctx))
 }

@@ -38,10 +38,10 @@ func (t *Transaction) RecordReads(statement *planner.Statement) {
 	}
 }
 
-// RecordCopy notes that the rows which statement reads may be written to the table with targetID, which is 0 for a new one.
+// RecordCopy notes that the rows which statement reads may be written to the table with targetID, which is 0 for a new or unknown one.
 func (t *Transaction) RecordCopy(statement *planner.Statement, targetID uint32) {
 	t.visitReadTables(statement, func(tableID uint32) {
-		if tableID != targetID && t.GetCopyTimestamp(tableID) == 0 {
+		if tableID != targetID && t.GetCopyTimestamp(tableID) == 0 && t.committedSchema.GetEntry(tableID) != nil {
 			t.effects.reads = append(t.effects.reads, copiedTable{
 				Table: t.schema.GetEntry(tableID).(*catalog.Table), timestamp: t.reader.Snapshot().Timestamp,
 			})
