@@ -24,7 +24,7 @@ func discardRow([]planner.ResultColumn, []types.Datum) error { return nil }
 // staticCommand is an SQL statement of the body. Its parameters are the variables that it names.
 type staticCommand struct {
 	Statement
-	host        Host
+	compiler    *compiler
 	references  []reference
 	hasSubquery bool
 }
@@ -35,7 +35,7 @@ func (c *compiler) compileStaticCommand(text string) (*staticCommand, error) {
 		return nil, cmp.Or(err, c.newSyntaxError())
 	}
 	root := parsed[0].Node
-	command := &staticCommand{Statement: Statement{Text: text, Node: root, VariableNames: [][]string{}}, host: c.host}
+	command := &staticCommand{Statement: Statement{Text: text, Node: root, VariableNames: [][]string{}}, compiler: c}
 	if !parser.IsPlannable(root) && root.GetExplainStmt() == nil && root.GetCreateTableAsStmt() == nil {
 		return command, nil
 	}
@@ -75,10 +75,13 @@ func (s *staticCommand) replaceRecordTest(enclosing *scope, node *pg.Node) {
 	}
 }
 
-// readVariables sets the parameters to the current values.
+// readVariables sets the parameters to the current values. The caller clears them afterwards, since nothing pays for a former value.
 func (s *staticCommand) readVariables() error {
 	for i, source := range s.references {
 		scalar, err := source.getScalar()
+		if err == nil {
+			err = cmp.Or(scalar.readError, s.compiler.resolveEnum(&scalar.value))
+		}
 		if err != nil {
 			return err
 		}
@@ -87,11 +90,21 @@ func (s *staticCommand) readVariables() error {
 	return nil
 }
 
-func (s *staticCommand) run(visit RowVisitor) (Result, error) {
+func (s *staticCommand) run(visit RowVisitor) (result Result, err error) {
+	defer clear(s.Parameters)
 	if err := s.readVariables(); err != nil {
 		return Result{}, err
 	}
-	return s.host.RunStatement(s.Statement, visit)
+	// The body of a loop can assign the variables while the query keeps their values.
+	parameterBytes := 0
+	for i := 0; i < len(s.Parameters) && s.IsInterleaved; i++ {
+		parameterBytes += len(s.Parameters[i].Bytes())
+	}
+	err = s.compiler.runRetaining(parameterBytes, func() error {
+		result, err = s.compiler.host.RunStatement(s.Statement, visit)
+		return err
+	})
+	return result, err
 }
 
 // dynamicCommand is EXECUTE text [INTO ...] [USING ...].
@@ -126,11 +139,17 @@ func (d dynamicCommand) run(visit RowVisitor) (_ Result, err error) {
 	if statement.Text, err = d.compiler.evaluateText(d.text, "query string argument of EXECUTE"); err != nil {
 		return Result{}, err
 	}
+	argumentBytes := 0
+	defer func() { d.compiler.retainedBytes -= argumentBytes }()
 	for _, evaluate := range d.arguments {
 		argument, err := evaluate()
+		if err == nil {
+			err = d.compiler.retainBytes(len(argument.datum.Bytes()))
+		}
 		if err != nil {
 			return Result{}, err
 		}
+		argumentBytes += len(argument.datum.Bytes())
 		statement.Parameters, statement.ParameterTypes = append(statement.Parameters, argument.datum), append(statement.ParameterTypes, argument.dataType)
 	}
 	return d.compiler.host.RunStatement(statement, visit)

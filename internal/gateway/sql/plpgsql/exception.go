@@ -94,7 +94,7 @@ func (c *compiler) compileHandlers(body action) (_ action, err error) {
 	addText := func(name string) *variable {
 		return c.scope.addVariable(&variable{name: name, value: nullValue, isConstant: true})
 	}
-	state, message := addText("sqlstate"), addText("sqlerrm")
+	block, state, message := c.scope, addText("sqlstate"), addText("sqlerrm")
 	var handlers []handler
 	for handlers == nil || c.isNextWord("when") {
 		var added handler
@@ -136,9 +136,14 @@ func (c *compiler) compileHandlers(body action) (_ action, err error) {
 		if err := cmp.Or(err, c.storeDatum(state, types.NewText(failure.Code)), c.storeDatum(message, types.NewText(failure.Message))); err != nil {
 			return err
 		}
+		c.invalidateUndoneLabels(block)
 		defer func(outer *sqlerror.Error) { c.handledError = outer }(c.handledError)
 		c.handledError = failure
-		return handlers[index].body()
+		failureBytes := len(failure.Where)
+		for _, field := range errorFields {
+			failureBytes += len(*field.locate(failure))
+		}
+		return c.runRetaining(failureBytes, handlers[index].body)
 	}, nil
 }
 

@@ -36,6 +36,7 @@ func (c *compiler) compileExpressionText(text string) (evaluator, error) {
 	var simple expr.Expr
 	var boundTypes []types.Type
 	return func() (value, error) {
+		defer clear(query.Parameters)
 		if err := query.readVariables(); err != nil {
 			return nullValue, err
 		}
@@ -51,7 +52,7 @@ func (c *compiler) compileExpressionText(text string) (evaluator, error) {
 			return nullValue, err
 		}
 		ctx.Parameters = query.Parameters
-		ctx.Hold(c.variableBytes)
+		ctx.Hold(c.retainedBytes)
 		datum, err := simple.Eval(ctx, nil)
 		return value{datum, simple.Type()}, err
 	}, err

@@ -28,6 +28,8 @@ type Host interface {
 	RunInSavepoint(run func() error) (failure *sqlerror.Error, err error)
 	// PrepareContext returns the context of expressions under the current settings. Its Memory pays for the variables too.
 	PrepareContext(needsIdentifiers bool) (*expr.Context, error)
+	// ResolveEnum returns the current version of an enum or its array type, or dataType if that has been dropped.
+	ResolveEnum(dataType types.Type) (types.Type, error)
 	SendNotice(severity string, notice *sqlerror.Error) error
 	expr.Interrupter
 }
@@ -67,8 +69,8 @@ type compiler struct {
 
 	found    *variable
 	rowCount int64
-	// variableBytes is the size of the values of all variables.
-	variableBytes int
+	// retainedBytes is the size of the values of all variables, of the handled errors, and of the parameters of running commands.
+	retainedBytes int
 	// handledError is that of the innermost running exception handler, or nil.
 	handledError *sqlerror.Error
 }

@@ -11,6 +11,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
 )
 
 // boundedHost has no tables, and cancels a body after some statements.
@@ -20,7 +21,8 @@ func (*boundedHost) RunStatement(Statement, RowVisitor) (Result, error) { return
 func (*boundedHost) PrepareContext(bool) (*expr.Context, error) {
 	return expr.NewPlanningContext(), nil
 }
-func (*boundedHost) SendNotice(string, *sqlerror.Error) error { return nil }
+func (*boundedHost) ResolveEnum(dataType types.Type) (types.Type, error) { return dataType, nil }
+func (*boundedHost) SendNotice(string, *sqlerror.Error) error            { return nil }
 
 func (*boundedHost) RunInSavepoint(run func() error) (*sqlerror.Error, error) {
 	if err := run(); err != nil {

@@ -28,6 +28,8 @@ type variable struct {
 	isConstant, isNotNull, isRecord bool
 	// fields is nil until a record is assigned.
 	fields []variable
+	// readError is set while the value is a label that has been rolled back.
+	readError error
 }
 
 // scope is a block or a loop.
@@ -153,30 +155,51 @@ func (c *compiler) assignValue(target reference, source value) error {
 	if err != nil {
 		return err
 	}
-	// The block may have altered an enum. Its members keep their keys.
-	if scalar.dataType.Kind == types.KindEnum && source.dataType.IsVersionOf(scalar.dataType) {
-		scalar.dataType = source.dataType
+	result := value{types.Null, scalar.dataType}
+	if err := cmp.Or(c.resolveEnum(&source), c.resolveEnum(&result)); err != nil {
+		return err
 	}
-	datum, err := c.convertValue(source, scalar.dataType)
+	result.datum, err = c.convertValue(source, result.dataType)
 	if err != nil {
 		return err
 	}
-	if datum.IsNull() && scalar.isNotNull {
+	if result.datum.IsNull() && scalar.isNotNull {
 		return sqlerror.Newf(pgerrcode.NullValueNotAllowedDataException, `null value cannot be assigned to variable "%s" declared NOT NULL`, scalar.name)
 	}
-	return c.storeDatum(scalar, datum)
+	if err := c.storeDatum(scalar, result.datum); err != nil {
+		return err
+	}
+	scalar.dataType, scalar.readError = result.dataType, nil
+	return nil
 }
 
 func (c *compiler) storeDatum(scalar *variable, datum types.Datum) error {
-	totalBytes := c.variableBytes + len(datum.Bytes()) - len(scalar.datum.Bytes())
-	if totalBytes > c.variableBytes {
+	err := c.retainBytes(len(datum.Bytes()) - len(scalar.datum.Bytes()))
+	if err == nil {
+		scalar.datum = datum.Clone()
+	}
+	return err
+}
+
+// retainBytes adds byteCount, which may be negative, to retainedBytes.
+func (c *compiler) retainBytes(byteCount int) error {
+	if byteCount > 0 {
 		ctx, err := c.host.PrepareContext(false)
-		if err := cmp.Or(err, ctx.Memory.ReserveTotal(totalBytes)); err != nil {
+		if err := cmp.Or(err, ctx.Memory.ReserveTotal(c.retainedBytes+byteCount)); err != nil {
 			return err
 		}
 	}
-	scalar.datum, c.variableBytes = datum.Clone(), totalBytes
+	c.retainedBytes += byteCount
 	return nil
+}
+
+// runRetaining calls run, during which the caller keeps byteCount outside of variables.
+func (c *compiler) runRetaining(byteCount int, run action) error {
+	if err := c.retainBytes(byteCount); err != nil {
+		return err
+	}
+	defer func() { c.retainedBytes -= byteCount }()
+	return run()
 }
 
 // assignRow assigns a record, or a list of scalars. The values that row lacks are NULL.
@@ -203,7 +226,7 @@ func (c *compiler) assignRow(targets []reference, columns []planner.ResultColumn
 
 func (c *compiler) clearRecord(record *variable) {
 	for _, field := range record.fields {
-		c.variableBytes -= len(field.datum.Bytes())
+		c.retainedBytes -= len(field.datum.Bytes())
 	}
 	record.fields = nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/plpgsql"
@@ -63,6 +64,17 @@ func (h *doHost) PrepareContext(needsIdentifiers bool) (*expr.Context, error) {
 		h.context.Identifiers = pgcatalog.GetObjects(schema).NewResolver(h.GetPrincipal())
 	}
 	return &h.context, err
+}
+
+func (h *doHost) ResolveEnum(dataType types.Type) (types.Type, error) {
+	schema, err := h.transaction.GetCatalog(h.getContext())
+	if err != nil {
+		return dataType, err
+	}
+	if current, isFound := schema.LookupType(dataType.OID(), -1); isFound {
+		return current, nil
+	}
+	return dataType, nil
 }
 
 func (h *doHost) SendNotice(severity string, notice *sqlerror.Error) error {

@@ -34,6 +34,8 @@ func TestSessions(t *testing.T) {
 		"identity values are unique":                     testIdentity,
 		"unsupported features are refused":               testRefusals,
 		"DO refuses what it cannot run":                  testDoLimits,
+		"DO counts what it keeps outside of variables":   testDoMemory,
+		"DO refuses a label that was rolled back":        testDoUndoneLabel,
 		"writes in WITH restart together":                testConcurrentParts,
 		"writes in WITH can exceed the budget":           testLargeParts,
 		"error positions count characters":               testErrorPosition,

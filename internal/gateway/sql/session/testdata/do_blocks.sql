@@ -45,6 +45,22 @@ DO $$ DECLARE a int; BEGIN a := id FROM do_orders; END $$
 DO $$ DECLARE a int; BEGIN a := count(*) FROM do_orders; ASSERT a = 5, 'six'; EXCEPTION WHEN OTHERS THEN END $$
 DO $$ DECLARE r record; BEGIN ASSERT r IS NULL AND NOT r IS NOT NULL; SELECT 1, NULL INTO r; ASSERT NOT (r IS NULL OR r IS NOT NULL); SELECT 1 INTO r; ASSERT r IS NOT NULL; END $$
 DO $$ DECLARE a do_state := 'open'; b do_state; BEGIN ALTER TYPE do_state RENAME VALUE 'open' TO 'new'; SELECT state INTO STRICT b FROM do_orders WHERE state = a LIMIT 1; RAISE 'undo'; END $$
+CREATE TYPE do_phase AS ENUM ('open', 'pending')
+DO $$ DECLARE a do_phase; b do_phase := 'open'; c do_phase[]; r record; BEGIN
+	SELECT b AS state INTO r;
+	FOREACH a IN ARRAY ARRAY[b, b] LOOP
+		IF a::text = 'open' THEN
+			ALTER TYPE do_phase RENAME VALUE 'open' TO 'legacy'; ALTER TYPE do_phase RENAME VALUE 'pending' TO 'open';
+		END IF;
+		INSERT INTO do_log (line) VALUES (a::text);
+	END LOOP;
+	a := 'open'; c := '{open,legacy}';
+	INSERT INTO do_log (line) VALUES (format('%s %s %s %s', a, b, c, r.state));
+	ASSERT b = 'legacy' AND a > b AND r.state::text = 'legacy';
+	BEGIN ALTER TYPE do_phase RENAME VALUE 'open' TO 'undone'; a := 'undone'; RAISE 'undo'; EXCEPTION WHEN raise_exception THEN END;
+	ASSERT a::text = 'open';
+	END $$
+SELECT line FROM do_log WHERE line LIKE '%legacy%' ORDER BY line
 
 -- INTO, EXECUTE and loops.
 DO $$ DECLARE a int; BEGIN SELECT id INTO STRICT a FROM do_orders; END $$
