@@ -68,6 +68,8 @@ type AccessSet struct {
 	// lockedReads are those of constraints after a savepoint. They need no validation while the transaction keeps their locks.
 	lockedReads  keySet
 	hasSavepoint bool
+	// viewIDs has the views whose definitions the reads depend on.
+	viewIDs []uint32
 }
 
 func (a *AccessSet) update(change func()) {
@@ -106,6 +108,27 @@ func (a *AccessSet) AddLockedRead(key []byte) {
 			a.lockedReads.addRead(key, nil)
 		}
 	})
+}
+
+// AddView adds a view through which a statement reads.
+func (a *AccessSet) AddView(id uint32) {
+	a.update(func() {
+		if !slices.Contains(a.viewIDs, id) {
+			a.viewIDs = append(a.viewIDs, id)
+		}
+	})
+}
+
+// ListViews returns the catalog entries of those views at snapshot.
+func (a *AccessSet) ListViews(snapshot *Snapshot) (views []*metapb.Table) {
+	a.update(func() {
+		for _, id := range a.viewIDs {
+			if view := snapshot.Catalog.GetTable(id); view != nil {
+				views = append(views, view)
+			}
+		}
+	})
+	return views
 }
 
 // AddWrite adds a written key with each of its prefixes.

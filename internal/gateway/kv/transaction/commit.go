@@ -39,6 +39,11 @@ func (t *Transaction) Commit(ctx context.Context) error {
 	commit := &metapb.Commit{Transaction: metapb.NewTransactionRef(t.identity), Positions: positions, CatalogChange: t.catalogChange}
 	commit.WrittenIndexIds, commit.WrittenPrefixHashes = t.footprint.Summarize()
 	commit.Serializable = t.access.Encode(t.reader.Snapshot(), t.catalogChange != nil)
+	if commit.Serializable != nil {
+		for _, view := range t.access.ListViews(t.reader.Snapshot()) {
+			t.UseTable(view.Id, view.Version)
+		}
+	}
 	commit.SetPreconditions(t.listPreconditions(ctx), t.client.Node.GetClusterVersion())
 	if t.usesLockTables {
 		commit.SentAt = t.client.Mirror.PinCommitRecord(t.identity.Id)

@@ -14,6 +14,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
 	"ordex.invalid/ordex.git/internal/gateway/sql/objectlock"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 )
 
 // Steady writes would fail every attempt of a SERIALIZABLE transaction that reads them, so a repeatedly refused one locks their tables.
@@ -45,6 +46,20 @@ func (t *Transaction) trackAccess(isCheckingConstraint bool) {
 	}
 	if t.access != nil {
 		t.reader.TrackAccess(t.access, isCheckingConstraint, len(t.savepoints) > 0)
+	}
+}
+
+// trackViews adds the views that statement uses, and those under them, to the reads of a SERIALIZABLE transaction.
+func (t *Transaction) trackViews(statement *planner.Statement) {
+	if t.access == nil {
+		return
+	}
+	viewIDs := map[uint32]bool{}
+	for _, access := range statement.Accesses {
+		visitTables(t.schema, access.Entry, viewIDs, func(uint32) {})
+	}
+	for id := range viewIDs {
+		t.access.AddView(id)
 	}
 }
 

@@ -18,7 +18,7 @@ func TestSerializableValidatesReads(t *testing.T) {
 	reader, writer := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
 	reader.MustRun(`CREATE TABLE shops (id int PRIMARY KEY, name text UNIQUE, visits int); CREATE TABLE notes (shop_id int REFERENCES shops, shop_name text REFERENCES shops (name));
 		CREATE TABLE stock (shop_id int, item_id int, quantity int, label text, PRIMARY KEY (shop_id, item_id)) WITH (hash_buckets = 4);
-		CREATE INDEX ON stock (label DESC)`)
+		CREATE INDEX ON stock (label DESC); CREATE VIEW prices AS SELECT 10 AS price; CREATE VIEW offers AS TABLE prices`)
 	const update = "UPDATE stock SET quantity = quantity + 1 WHERE shop_id = 1 AND item_id = 1"
 	for _, test := range []struct {
 		read, write string
@@ -45,6 +45,9 @@ func TestSerializableValidatesReads(t *testing.T) {
 		{"SAVEPOINT s; INSERT INTO notes VALUES (2)", "INSERT INTO shops VALUES (2)", true},
 		{"SAVEPOINT s; INSERT INTO notes VALUES (NULL, 'b')", "INSERT INTO shops VALUES (2, 'b')", true},
 		{"INSERT INTO notes VALUES (1, 'a')", "UPDATE shops SET visits = 1 WHERE id = 1", false},
+		{"TABLE offers", "CREATE OR REPLACE VIEW prices AS SELECT 20 AS price", true},
+		{"TABLE offers", "DROP VIEW offers; CREATE VIEW offers AS SELECT 30 AS price", true},
+		{"CREATE OR REPLACE VIEW offers AS TABLE prices; TABLE offers", update, false},
 		{"SELECT 1", "INSERT INTO notes VALUES (1)", false},
 		{"SELECT visits FROM shops WHERE id = 1", "ALTER TABLE shops DROP visits, ADD visits int DEFAULT 9", true},
 	} {

@@ -22,6 +22,7 @@ type copiedTable struct {
 // RecordReads precedes each attempt of a client's query, so that a schema change of the transaction cannot discard
 // a concurrent write that the query has missed.
 func (t *Transaction) RecordReads(statement *planner.Statement) {
+	t.trackViews(statement)
 	t.statement.queryRead = nil
 	t.visitReadTables(statement, func(tableID uint32) {
 		if t.statement.queryRead == nil {
