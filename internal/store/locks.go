@@ -178,21 +178,34 @@ func (s *server) admitPrepare(replica *replication.Replica, encoded []byte) (_ *
 	return admission, refusal, table.GetTerm(), err
 }
 
-// applyToLockTable applies an undo or a resolution to the lock table, and reports whether it needs no round of its own.
-func (s *server) applyToLockTable(w *write, encoded []byte) (isComplete bool, err error) {
+// applyToLockTable applies an undo or a resolution to the lock table. If that needs no log entry of its own, it also has w answered.
+func (s *server) applyToLockTable(w *write, encoded []byte) (isAnswered bool, err error) {
+	isComplete := false
 	// The state machine refuses a malformed request.
 	switch w.kind {
 	case mvcc.CommandUndo:
 		request := &storepb.UndoRequest{}
-		if w.lockTable, err = s.getLockTableOf(w.replica); err == nil && proto.Unmarshal(encoded, request) == nil {
-			return request.HasNoIntents, w.lockTable.Undo(request)
+		table, err := s.getLockTableOf(w.replica)
+		if err != nil || proto.Unmarshal(encoded, request) != nil {
+			return false, err
 		}
+		isPending, err := table.Undo(request, func(result []byte, err error) {
+			w.appendReply(replication.Position{}, result, err)
+			go w.responder.Conn().Flush()
+		})
+		if isPending || err != nil {
+			return isPending, err
+		}
+		w.lockTable, isComplete = table, request.HasNoIntents
 	case mvcc.CommandResolve:
 		// Small resolutions precede every later prepare that needs them, and the sweeper repeats those that are lost.
 		if request := (&storepb.ResolveRequest{}); proto.Unmarshal(encoded, request) == nil {
 			err = s.releaseLocks(request.GroupId, request.Resolutions)
-			return err == nil && (len(request.Resolutions) == 0 || !w.group.HasLargePrepares()), err
+			isComplete = err == nil && (len(request.Resolutions) == 0 || !w.group.HasLargePrepares())
 		}
 	}
-	return false, err
+	if isComplete {
+		w.responder.Reply(w.encodeWithTerm(&storepb.Outcome{}))
+	}
+	return isComplete, err
 }

@@ -75,11 +75,10 @@ func (s *server) handleWrite(w *write, request []byte) {
 		w.fail(replication.ErrStopped)
 		return
 	}
-	if isComplete, err := s.applyToLockTable(w, request); err != nil {
+	if isAnswered, err := s.applyToLockTable(w, request); err != nil {
 		w.fail(err)
 		return
-	} else if isComplete {
-		w.responder.Reply(w.encodeWithTerm(&storepb.Outcome{}))
+	} else if isAnswered {
 		return
 	}
 	conditions, err := s.admitWrite(w, request)

@@ -1,8 +1,6 @@
 package locktable
 
 import (
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,7 +68,7 @@ func (t *Table) PrepareTransfer(proceed func()) {
 	})
 	time.AfterFunc(transferLogTimeout, finish)
 	t.logResolutions()
-	t.logOwners(slices.Collect(maps.Values(t.owners)), finish)
+	t.logOwners(t.selectOwners(func(o *owner) bool { return o.isLogged || len(o.grants) > 0 }), func([]byte, error) { finish() })
 }
 
 // PrepareFreeze logs the locks in the spans of move, and refuses new ones there until end is called. The caller proposes the freeze in between.
@@ -147,13 +145,13 @@ func (t *Table) logOldLocks() {
 	t.logOwners(due, nil)
 }
 
-// logOwners proposes the records of owners. It calls done, unless that is nil, when the last proposal has ended.
-func (t *Table) logOwners(owners []*owner, done func()) {
+// logOwners proposes the records of owners. It calls done, unless that is nil, with the result of the last proposal.
+func (t *Table) logOwners(owners []*owner, done func(result []byte, err error)) {
 	if done == nil {
-		done = func() {}
+		done = func([]byte, error) {}
 	}
 	if len(owners) == 0 {
-		done()
+		done(nil, nil)
 	}
 	for len(owners) > 0 {
 		request := &storepb.LogLocksRequest{Term: t.term}
@@ -165,13 +163,13 @@ func (t *Table) logOwners(owners []*owner, done func()) {
 		}
 		logged, isLast := owners[:len(request.Owners)], len(request.Owners) == len(owners)
 		owners = owners[len(logged):]
-		t.log.ProposeAsync(mvcc.EncodeCommand(mvcc.CommandLogLocks, request), func(_ replication.Position, _ []byte, err error) {
+		t.log.ProposeAsync(mvcc.EncodeCommand(mvcc.CommandLogLocks, request), func(_ replication.Position, result []byte, err error) {
 			if err != nil {
 				// The caller may hold the mutex.
 				go t.retryLogging(logged)
 			}
 			if isLast {
-				done()
+				done(result, err)
 			}
 		})
 	}

@@ -86,22 +86,24 @@ func (t *Table) resolveSpilledKey(key []byte, state mvcc.KeyState) {
 	}
 }
 
-// Undo applies request to the locks of its transaction.
-func (t *Table) Undo(request *storepb.UndoRequest) error {
+// Undo applies request to the locks of its transaction, and fences its requests that have yet to arrive.
+//
+// A request with HasNoIntents gets no log entry of its own. If a later table might still restore its locks, Undo reports isPending,
+// and passes the result of logging the transaction's record to done, possibly under the mutex.
+func (t *Table) Undo(request *storepb.UndoRequest, done func(result []byte, err error)) (isPending bool, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if err := t.checkAvailable(); err != nil {
-		return err
+	if err := t.checkAvailable(); err != nil || request.Transaction.GetId() == 0 {
+		return false, err
 	}
-	o := t.owners[request.Transaction.GetId()]
-	if o == nil {
-		return nil
-	}
+	o := t.getOrAddOwner(request.Transaction)
+	// Without a grant here, the locks may be those of a leader that has replaced this one.
+	isPending = request.HasNoIntents && (o.isLogged || len(o.grants) == 0)
 	o.undoneSequence = max(o.undoneSequence, request.ThroughSequence)
 	if o.waiter != nil && o.waiter.sequence <= request.ThroughSequence {
 		t.cancelWait(o)
 	}
-	t.releaseLocks(o, nil, func(held *lock) bool {
+	t.removeLocks(o, nil, func(held *lock) bool {
 		if held.sequence <= request.AfterSequence || held.sequence > request.ThroughSequence {
 			return false
 		}
@@ -110,7 +112,13 @@ func (t *Table) Undo(request *storepb.UndoRequest) error {
 		held.kind = held.kind.GetLockMode().GetLockKind()
 		return !isKept
 	})
-	return nil
+	if isPending {
+		t.logOwners([]*owner{o}, done)
+	} else if o.isLogged {
+		t.logOwners([]*owner{o}, nil)
+	}
+	t.advanceQueues()
+	return isPending, nil
 }
 
 // releaseLocks is removeLocks for a transaction that goes on. A later table must not restore the locks beside those of their next owners.

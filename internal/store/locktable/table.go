@@ -66,7 +66,7 @@ type Table struct {
 	intentHolders []intents.Holder
 }
 
-// owner is a transaction that has had a lock or a queued request. It stays until its decision.
+// owner is a transaction that has had a lock, a queued request or an undo. It stays until its decision.
 type owner struct {
 	record    *storepb.Transaction
 	firstSeen time.Time
@@ -171,7 +171,7 @@ func (o *owner) hasLockIn(spans []*storepb.Span) bool {
 
 // isUnused reports whether no gateway and no log knows of o, and no request needs it.
 func (o *owner) isUnused() bool {
-	return len(o.keys) == 0 && o.reportedNumber == 0 && !o.isLogged && o.waiter == nil
+	return len(o.keys) == 0 && o.reportedNumber == 0 && !o.isLogged && o.waiter == nil && o.undoneSequence == 0
 }
 
 // isValid reports whether o, which may be nil, has held the locks of grant without a gap.

@@ -124,6 +124,14 @@ func (f *fixture) admit(transactionID uint64, keyID byte, value string, options 
 	return admission, refusal.GetCode()
 }
 
+// undo returns a function that reports whether request has been acknowledged.
+func (f *fixture) undo(request *storepb.UndoRequest) (isAcknowledged func() bool) {
+	isLogged := false
+	isPending, err := f.Undo(request, func(_ []byte, err error) { isLogged = err == nil })
+	require.NoError(f.t, err)
+	return func() bool { return !isPending || isLogged }
+}
+
 // commitRow commits a write of a key at timestamp 1.
 func (f *fixture) commitRow(transactionID uint64, keyID byte) {
 	admission, _ := f.admit(transactionID, keyID, "value", &storepb.PrepareRequest{})
@@ -266,13 +274,12 @@ func TestTransferWaitsUntilAllLocksAreLogged(t *testing.T) {
 }
 
 func TestLateUndoKeepsTheLockOfALaterSequence(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		undone := newRequest(1, 1, storepb.Put, 1)
 		undo := &storepb.UndoRequest{Transaction: undone.Transaction, ThroughSequence: 1}
-		require.NoError(t, f.Undo(undo))
 		f.acquire(undone, codeOK)
 		f.acquire(newRequest(1, 2, storepb.Put, 1), codeOK)
-		require.NoError(t, f.Undo(undo))
+		f.undo(undo)
 		f.acquire(newRequest(2, 1, storepb.Put, 1), codeBlocked)
 		f.acquire(undone, storepb.Code_CODE_FENCED)
 	})
@@ -338,5 +345,37 @@ func TestInsertWaitsForASpilledWriteOfALockedKey(t *testing.T) {
 		f.applyLog()
 		admission.End()
 		f.acquire(insert, codeBlocked)
+	})
+}
+
+func TestUndoFencesARequestThatItHasOvertaken(t *testing.T) {
+	for _, hasNoIntents := range []bool{false, true} {
+		runWithFixture(t, func(_ *testing.T, f *fixture) {
+			undone := newRequest(1, 1, storepb.Put, 1)
+			f.undo(&storepb.UndoRequest{Transaction: undone.Transaction, ThroughSequence: 1, HasNoIntents: hasNoIntents})
+			// This request leaves no lock, and must not remove the fence with its owner.
+			missingRow := newRequest(1, 2, storepb.Put, 2)
+			missingRow.RowRead = &storepb.RowRead{}
+			f.acquire(missingRow, codeOK)
+			f.acquire(undone, storepb.Code_CODE_FENCED)
+			f.acquire(newRequest(2, 1, storepb.Put, 1), codeOK)
+		})
+	}
+}
+
+func TestUndoOfALoggedLockIsAcknowledgedOnceItIsLogged(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		request := newRequest(1, 1, storepb.Put, 1)
+		f.acquire(request, codeOK)
+		time.Sleep(2*logDelay + time.Millisecond)
+		f.applyLog()
+		undo := &storepb.UndoRequest{Transaction: request.Transaction, ThroughSequence: 1, HasNoIntents: true}
+		require.False(t, f.undo(undo)())
+		f.changeLeader()
+		isAcknowledged := f.undo(undo)
+		f.applyLog()
+		require.True(t, isAcknowledged())
+		f.changeLeader()
+		f.acquire(newRequest(2, 1, storepb.Put, 1), codeOK)
 	})
 }
