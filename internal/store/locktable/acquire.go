@@ -150,7 +150,7 @@ func (a *acquisition) checkOwner() (*storepb.Outcome, error) {
 
 // attempt is the result of tryLock.
 type attempt struct {
-	// The key is locked unless there are blockers or a refusal.
+	// The key is locked, or is the duplicate of an insert, unless there are blockers or a refusal.
 	blockers
 	refusal *storepb.Outcome
 	waiter  *waiter
@@ -168,7 +168,11 @@ func (a *acquisition) tryLock(write storepb.Write, readsFiles, joinsQueue bool) 
 	if a.ChecksDeletions {
 		kind = deletionCheck
 	}
-	if result, err = a.lockInMemory(write.Key, kind, joinsQueue); err != nil || !result.isLocked() {
+	result, err = a.lockInMemory(write.Key, kind, joinsQueue)
+	if err == nil && kind == storepb.Insert && result.holders != nil && !result.hasWrite {
+		return a.findLockedDuplicate(write.Key, result)
+	}
+	if err != nil || !result.isLocked() {
 		return result, err
 	}
 	reader := a.reader
@@ -182,6 +186,18 @@ func (a *acquisition) tryLock(write storepb.Write, readsFiles, joinsQueue bool) 
 		a.unlock(write)
 	}
 	return result, nil
+}
+
+// findLockedDuplicate follows an insert that only locks in memory have blocked. Their holders cannot remove a duplicate, so the
+// result has no blockers if the key exists and has no spilled write.
+func (a *acquisition) findLockedDuplicate(key []byte, result attempt) (_ attempt, err error) {
+	result.state, err = a.reader.ReadKey(key, true)
+	if spilled := findBlockers(listSpilledHolders(result.state), a.Transaction.Id, storepb.Insert); spilled.hasWrite {
+		result.holders, result.hasWrite = append(result.holders, spilled.holders...), true
+	} else if result.exists() {
+		result.blockers = blockers{}
+	}
+	return result, err
 }
 
 func listSpilledHolders(state mvcc.KeyState) (holders []holder) {
@@ -211,6 +227,7 @@ func (a *acquisition) lockInMemory(key []byte, kind storepb.WriteKind, joinsQueu
 		t.addLock(t.getOrAddOwner(a.Transaction), key, kind, a.Sequence)
 	} else if result.holders != nil && joinsQueue {
 		result.waiter = t.enqueue(a.AcquireRequest, key, kind)
+		result.waiter.awaitsWriter = kind == storepb.Insert && result.hasWrite
 	}
 	if a.owner = t.owners[id]; a.owner != nil {
 		if w := a.owner.waiter; w != nil && w.sequence < a.Sequence {
@@ -233,6 +250,21 @@ func (a *acquisition) unlock(write storepb.Write) {
 	if locked != nil && slices.ContainsFunc(locked.locks, func(held lock) bool { return isUnreported(&held) }) && a.owner.request == a.AcquireRequest {
 		t.releaseLocks(a.owner, write.Key, isUnreported)
 	}
+}
+
+// convertToLock keeps the mode in which the request holds the key of a write that the statement will not make. No insert waits for that.
+func (a *acquisition) convertToLock(write storepb.Write) {
+	a.table.mutex.Lock()
+	defer a.table.mutex.Unlock()
+	if a.table.owners[a.Transaction.Id] != a.owner {
+		return
+	}
+	a.table.releaseLocks(a.owner, write.Key, func(held *lock) bool {
+		if held.sequence == a.Sequence {
+			held.kind = held.kind.GetLockMode().GetLockKind()
+		}
+		return false
+	})
 }
 
 // getRemainingWait starts the request's time limit at its first call.
@@ -288,13 +320,7 @@ func (a *acquisition) lockInOrder(writes []storepb.Write) (*storepb.Outcome, err
 	for _, write := range writes {
 		isInsert := write.Kind == storepb.Insert
 		result, err := a.tryLock(write, isInsert, false)
-		mustWait := result.holders != nil
-		// A holder that has only locked the key cannot remove a duplicate.
-		if err == nil && mustWait && isInsert && !result.hasWrite {
-			result.state, err = a.reader.ReadKey(write.Key, true)
-			mustWait = !result.exists() || findBlockers(listSpilledHolders(result.state), a.Transaction.Id, write.Kind).hasWrite
-		}
-		if err == nil && mustWait {
+		if err == nil && result.holders != nil {
 			result, err = a.waitAndLock(write, isInsert)
 		}
 		if err != nil || result.refusal != nil {
@@ -348,13 +374,21 @@ func (a *acquisition) lockAndRead(write storepb.Write) (*storepb.Outcome, error)
 		return result.refusal, err
 	}
 	isUsable := func() bool { return result.state.OwnWrite == 0 && len(result.state.Value) <= int(a.RowRead.MaxBytes) }
-	if !isUsable() || !result.state.IsLive || !passesProgram(a.RowRead.Program, write.Key, result.state.Value) {
+	qualifies := func() bool {
+		return isUsable() && result.state.IsLive && passesProgram(a.RowRead.Program, write.Key, result.state.Value)
+	}
+	if !qualifies() {
 		a.unlock(write)
 		return &storepb.Outcome{}, nil
 	}
 	if result.holders != nil {
 		if result, err = a.waitAndLock(write, true); err != nil || result.refusal != nil {
 			return result.refusal, err
+		}
+		if !result.state.IsLive {
+			a.unlock(write)
+		} else if !qualifies() {
+			a.convertToLock(write)
 		}
 	}
 	if !isUsable() {

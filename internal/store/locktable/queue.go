@@ -22,6 +22,8 @@ type waiter struct {
 	isCanceled bool
 	expiryTime time.Time
 	request    *storepb.AcquireRequest
+	// awaitsWriter marks an insert, which leaves the queue to look for a duplicate once no holder has written the key.
+	awaitsWriter bool
 }
 
 // enqueue replaces the transaction's previous waiter.
@@ -104,7 +106,11 @@ func (t *Table) advanceQueues() {
 		for index := 0; index < len(target.waiters); {
 			next := target.waiters[index]
 			if slices.ContainsFunc(holders, func(h holder) bool { return h.blocks(next.owner.record.Id, next.kind) }) {
-				index++
+				if next.awaitsWriter && !findBlockers(holders, next.owner.record.Id, next.kind).hasWrite {
+					t.dequeue(next)
+				} else {
+					index++
+				}
 				continue
 			}
 			// A refused request finds its refusal when it continues. Its route was checked when it was queued, and a move of this

@@ -323,5 +323,10 @@ func findBlockers(holders []holder, transactionID uint64, kind storepb.WriteKind
 }
 
 func (b blockers) newRefusal(write storepb.Write) *storepb.Outcome {
+	// An insert waits for the writer alone, as an update would.
+	if write.Kind == storepb.Insert && b.hasWrite {
+		write.Kind = storepb.Put
+		b.holders = slices.DeleteFunc(b.holders, func(h *storepb.LockHolder) bool { return h.Mode == storepb.LockMode_LOCK_MODE_KEY_SHARE })
+	}
 	return intents.AddHolders(nil, write, b.holders, rand.Uint64N(math.MaxUint32))
 }
