@@ -23,8 +23,9 @@ func (t *Transaction) mayAcquire(keyCount int) bool {
 func (t *Transaction) acquireStatement(ctx context.Context, referencedKeys [][]byte) (hasReferences bool, err error) {
 	for kind := range flushKindCount {
 		buffer := &t.buffers[kind]
-		if err := buffer.sortAndCollapse(combineKinds); err != nil {
-			return false, err
+		ownDuplicate := buffer.sortAndCollapse(combineKinds)
+		if ownDuplicate != nil && t.statement.IsPlainInsert {
+			return false, ownDuplicate
 		}
 		writes, duplicate := t.listUnlockedWrites(buffer)
 		var references [][]byte
@@ -37,7 +38,10 @@ func (t *Transaction) acquireStatement(ctx context.Context, referencedKeys [][]b
 			requests, err = f.acquire(ctx, writes, references)
 			hasReferences = buffer.addReferenceLocks(requests) && hasReferences
 		}
-		if err := t.chooseError(ctx, err, duplicate); err != nil {
+		if err = t.rankOwnDuplicate(err, ownDuplicate); ownDuplicate == nil {
+			err = t.chooseError(ctx, err, duplicate)
+		}
+		if err != nil {
 			return false, err
 		}
 	}
@@ -55,6 +59,15 @@ func (b *writeBuffer) addReferenceLocks(requests []*writeRequest) bool {
 		}
 	}
 	return true
+}
+
+// rankOwnDuplicate follows the locks of a buffer whose writes have a duplicate among themselves, unless that is nil. A conflict
+// outranks it, since it may derive from an outdated row. A store without memory for the locks has not looked for one.
+func (t *Transaction) rankOwnDuplicate(err, duplicate error) error {
+	if _, isDuplicate := errors.AsType[*KeyExistsError](err); duplicate != nil && !t.HasConflict() && (err == nil || isDuplicate || errors.Is(err, errLockTablesFull)) {
+		return duplicate
+	}
+	return err
 }
 
 // chooseError ranks a duplicate of a deferred write, which may be nil, as a store would.

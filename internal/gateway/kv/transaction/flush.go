@@ -153,11 +153,22 @@ func (f *flush) run(ctx context.Context, previous *task) error {
 // prepareBuffer empties the buffer into requests, and sends them once previous, which may be nil, has ended.
 func (f *flush) prepareBuffer(ctx context.Context, previous *task) error {
 	client := f.transaction.client
+	duplicate := f.buffer.sortAndCollapse(combineKinds)
 	requests, err := f.buildRequests(client.Mirror.GetLatestView())
+	if duplicate != nil && f.statement.IsPlainInsert {
+		err = duplicate
+	}
 	if previous != nil {
 		<-previous.done
 		err = cmp.Or(previous.err, err)
 	}
+	if err != nil {
+		return err
+	}
+	return f.transaction.rankOwnDuplicate(f.prepareAndReroute(ctx, requests), duplicate)
+}
+
+func (f *flush) prepareAndReroute(ctx context.Context, requests []*writeRequest) (err error) {
 	for err == nil {
 		requests, err = f.prepareAll(ctx, requests)
 		if err != nil || len(requests) == 0 {
@@ -241,13 +252,11 @@ func (f *flush) reroute(ctx context.Context, refused []*writeRequest) ([]*writeR
 	return f.buildRequests(view)
 }
 
-// buildRequests empties the buffer into requests.
+// buildRequests empties the buffer, which has one write per key, into requests.
 func (f *flush) buildRequests(view *metaclient.View) ([]*writeRequest, error) {
 	buffer := f.buffer
 	f.buffer = writeBuffer{}
-	if err := buffer.sortAndCollapse(combineKinds); err != nil {
-		return nil, err
-	}
+	buffer.sortWrites(buffer.writes, nil)
 	// One request is atomic, which spares deadlocks. If there are several anyway, short ones delay other writers less.
 	maxKeyCount := len(buffer.writes)
 	if len(buffer.data) > 2*targetRequestBytes {

@@ -102,8 +102,8 @@ func (b *writeBuffer) getValue(w *bufferedWrite) []byte {
 }
 
 // sortAndCollapse puts the writes in key order and leaves one per key, with the effect that the
-// key's writes would have had in the order of their calls.
-func (b *writeBuffer) sortAndCollapse(combine func(first, second storepb.WriteKind) (storepb.WriteKind, bool)) error {
+// key's writes would have had in the order of their calls. It returns the first duplicate, and leaves only a lock of each.
+func (b *writeBuffer) sortAndCollapse(combine func(first, second storepb.WriteKind) (storepb.WriteKind, bool)) (duplicate error) {
 	b.sortWrites(b.writes, nil)
 	collapsed := b.writes[:0]
 	for _, next := range b.writes {
@@ -114,7 +114,11 @@ func (b *writeBuffer) sortAndCollapse(combine func(first, second storepb.WriteKi
 		}
 		kind, isValid := combine(collapsed[last].kind, next.kind)
 		if !isValid {
-			return b.newKeyExistsError(&next)
+			if duplicate == nil {
+				duplicate = b.newKeyExistsError(&next)
+			}
+			collapsed[last].kind, collapsed[last].valueLength = storepb.LockUpdate, 0
+			continue
 		}
 		if next.kind.IsLock() {
 			next = collapsed[last]
@@ -123,7 +127,7 @@ func (b *writeBuffer) sortAndCollapse(combine func(first, second storepb.WriteKi
 		collapsed[last] = next
 	}
 	b.writes = collapsed
-	return nil
+	return duplicate
 }
 
 // combineKinds returns the kind that stands for two successive writes of one key, or false if one of
