@@ -16,7 +16,7 @@ import (
 const maxAcquiredKeyCount = 16 << 10
 
 func (t *Transaction) mayAcquire(keyCount int) bool {
-	return t.usesLockTables && t.acquiredKeyCount+keyCount <= maxAcquiredKeyCount && !t.areLockTablesFull.Load()
+	return t.usesLockTables && int(t.acquiredKeyCount.Load())+keyCount <= maxAcquiredKeyCount && !t.areLockTablesFull.Load()
 }
 
 // acquireStatement locks the keys of the statement's buffers, and those of referencedKeys that are available.
@@ -84,7 +84,7 @@ func (t *Transaction) chooseError(ctx context.Context, err error, duplicate *Key
 func (t *Transaction) listUnlockedWrites(buffer *writeBuffer) (writes []*bufferedWrite, duplicate *KeyExistsError) {
 	for index := range buffer.writes {
 		write := &buffer.writes[index]
-		if write.needsNoLock {
+		if write.needsNoLock() {
 			continue
 		}
 		key := buffer.getKey(write)
@@ -102,7 +102,7 @@ func (t *Transaction) listUnlockedWrites(buffer *writeBuffer) (writes []*buffere
 		}
 	}
 	if t.statement.IsOrdered {
-		slices.SortFunc(writes, func(a, b *bufferedWrite) int { return cmp.Compare(a.offset, b.offset) })
+		slices.SortFunc(writes, compareRanks)
 	}
 	return writes, duplicate
 }
@@ -124,7 +124,7 @@ func (t *Transaction) listUnwrittenKeys(keys [][]byte) (unwritten [][]byte, mayA
 // the requests of the last window, which include referencedKeys.
 func (f *flush) acquire(ctx context.Context, writes []*bufferedWrite, referencedKeys [][]byte) ([]*writeRequest, error) {
 	t := f.transaction
-	t.acquiredKeyCount += len(writes) + len(referencedKeys)
+	t.acquiredKeyCount.Add(int64(len(writes) + len(referencedKeys)))
 	f.sequence = t.takeSequence()
 	for windowSize, untriedCount := storepb.TargetPrepareKeyCount, len(writes); ; {
 		window, references := writes, referencedKeys
@@ -137,9 +137,7 @@ func (f *flush) acquire(ctx context.Context, writes []*bufferedWrite, referenced
 		case slices.ContainsFunc(requests, (*writeRequest).needsRerouting):
 			_, err = f.waitForRoutes(ctx)
 		case slices.ContainsFunc(requests, (*writeRequest).isBlocked):
-			t.waiter.recordRelease(f.sequence-1, f.sequence)
-			err = t.undo(ctx, f.sequence-1, f.sequence, false)
-			windowSize, f.sequence = max(f.findFirstBlocked(window, requests), countWritesOfFirstGroup(window)), t.takeSequence()
+			windowSize, err = max(f.findFirstBlocked(window, requests), countWritesOfFirstGroup(window)), f.releaseSequence(ctx)
 		default:
 			writes, untriedCount = writes[len(window):], untriedCount-len(window)
 			duplicate := slices.IndexFunc(requests, (*writeRequest).isDuplicate)

@@ -198,7 +198,7 @@ func (t *Transaction) resolve(commitTimestamp uint64, isUrgent bool) {
 	delay := lockReleaseDelay
 	if t.client.writePacer.isPacing() {
 		delay = pacedResolveDelay
-	} else if t.acquiredKeyCount == 0 {
+	} else if t.acquiredKeyCount.Load() == 0 {
 		delay = insertResolveDelay
 	}
 	for _, groupID := range groupIDs {

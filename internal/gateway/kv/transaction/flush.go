@@ -62,7 +62,9 @@ type flush struct {
 	// isUnlogged makes the flush only lock its keys, in the memory of their leaders. rowRead may then be set.
 	isUnlogged bool
 	rowRead    *storepb.RowRead
-	waitCount  int
+	// isUnordered reports that the flush sends all its keys at once without holding their locks, and so must not wait for one.
+	isUnordered bool
+	waitCount   int
 	// blockerID has blocked the last blockedCount+1 attempts.
 	blockerID    uint64
 	blockedCount int
@@ -88,7 +90,7 @@ func (t *Transaction) newFlush(statement Statement, kind flushKind, buffer write
 			t.access.AddWrite(buffer.getKey(write))
 		}
 	}
-	return &flush{transaction: t, statement: statement, kind: kind, buffer: buffer, sequence: t.takeSequence(), sizeBytes: buffer.getSizeBytes()}
+	return &flush{transaction: t, statement: statement, kind: kind, buffer: buffer, sizeBytes: buffer.getSizeBytes()}
 }
 
 // takeFlush moves one of the statement's buffers into a flush.
@@ -96,6 +98,7 @@ func (t *Transaction) takeFlush(kind flushKind) *flush {
 	f := t.newFlush(t.statement, kind, t.buffers[kind])
 	t.buffers[kind] = writeBuffer{}
 	t.reuse.assignRows(f)
+	f.isUnordered = t.usesLockTables && kind == flushWrites && f.rows.prepared == nil
 	return f
 }
 
@@ -165,18 +168,31 @@ func (f *flush) prepareBuffer(ctx context.Context, previous *task) error {
 	if err != nil {
 		return err
 	}
-	return f.transaction.rankOwnDuplicate(f.prepareAndReroute(ctx, requests), duplicate)
+	if f.sequence == 0 {
+		f.sequence = f.transaction.takeSequence()
+	}
+	return f.transaction.rankOwnDuplicate(f.prepareRequests(ctx, requests), duplicate)
 }
 
-func (f *flush) prepareAndReroute(ctx context.Context, requests []*writeRequest) (err error) {
-	for err == nil {
-		requests, err = f.prepareAll(ctx, requests)
-		if err != nil || len(requests) == 0 {
+// prepareRequests sends requests, and reroutes those that a move refuses.
+func (f *flush) prepareRequests(ctx context.Context, requests []*writeRequest) error {
+	var accepted []*writeRequest
+	for {
+		if err := f.sendRequests(ctx, requests); err != nil {
 			return err
 		}
-		requests, err = f.reroute(ctx, requests)
+		if f.isUnordered && slices.ContainsFunc(requests, (*writeRequest).isBlocked) {
+			return f.prepareInOrder(ctx, append(accepted, requests...))
+		}
+		misrouted, err := f.prepareAll(ctx, requests)
+		if err != nil || len(misrouted) == 0 {
+			return err
+		}
+		accepted = append(accepted, slices.DeleteFunc(requests, (*writeRequest).needsRerouting)...)
+		if requests, err = f.reroute(ctx, misrouted); err != nil {
+			return err
+		}
 	}
-	return err
 }
 
 // waitForRoutes sleeps after a refusal for a range move, and returns a fresh view.
@@ -195,11 +211,10 @@ func (f *flush) waitForRoutes(ctx context.Context) (*metaclient.View, error) {
 	return client.RefreshView(ctx)
 }
 
-// prepareAll returns the requests that have to be rerouted, once each other is accepted or the statement has to restart anyway.
-func (f *flush) prepareAll(ctx context.Context, pending []*writeRequest) (misrouted []*writeRequest, err error) {
-	if err := f.sendRequests(ctx, pending); err != nil {
-		return nil, err
-	}
+// prepareAll follows the first outcomes of requests. It returns those that have to be rerouted, once each other is accepted or the
+// statement has to restart anyway.
+func (f *flush) prepareAll(ctx context.Context, requests []*writeRequest) (misrouted []*writeRequest, err error) {
+	pending := slices.Clone(requests)
 	var duplicates []*writeRequest
 	for hasRechecked := false; len(pending) > 0; {
 		request := pending[0]
@@ -237,19 +252,30 @@ func (f *flush) reroute(ctx context.Context, refused []*writeRequest) ([]*writeR
 	if err != nil {
 		return nil, err
 	}
-	for _, request := range refused {
-		for rest := request.writes; len(rest) > 0; {
+	if err := f.restoreBuffer(refused); err != nil {
+		return nil, err
+	}
+	return f.buildRequests(view)
+}
+
+// restoreBuffer fills the empty buffer with the writes of requests.
+func (f *flush) restoreBuffer(requests []*writeRequest) error {
+	for _, request := range requests {
+		for index, rest := 0, request.writes; len(rest) > 0; index++ {
 			var write storepb.Write
-			write, rest, err = storepb.NextWrite(rest)
-			if err == nil {
+			var err error
+			if write, rest, err = storepb.NextWrite(rest); err == nil {
 				err = f.buffer.add(write.Kind, write.Key, write.Value)
 			}
 			if err != nil {
-				return nil, err
+				return err
+			}
+			if f.isUnordered {
+				f.buffer.writes[len(f.buffer.writes)-1].rank = request.ranks[index]
 			}
 		}
 	}
-	return f.buildRequests(view)
+	return nil
 }
 
 // buildRequests empties the buffer, which has one write per key, into requests.
@@ -283,6 +309,9 @@ func (f *flush) buildRequests(view *metaclient.View) ([]*writeRequest, error) {
 		}
 		current.writes = storepb.AppendWrite(current.writes, f.transaction.convertKind(write.kind), key, buffer.getValue(write))
 		current.addedCount++
+		if f.isUnordered {
+			current.ranks = append(current.ranks, write.rank)
+		}
 	}
 	return requests, nil
 }

@@ -24,6 +24,8 @@ type writeRequest struct {
 	writes []byte
 	// addedCount is the number of writes with which the request was built.
 	addedCount int
+	// ranks has the bufferedWrite.rank of each write, if the flush isUnordered.
+	ranks      []uint32
 	skipLocked *storepb.SkipLocked
 	// referencedKeys and maxWait belong to an unlogged request.
 	referencedKeys [][]byte

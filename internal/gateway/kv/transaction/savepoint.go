@@ -59,8 +59,8 @@ func (t *Transaction) startUndo(savepoint Savepoint, keepsLocks bool) {
 	t.hasSkippedRows.Store(false)
 	t.reuse = rowReuse{}
 	previous := t.cancelTasks()
-	after, through := savepoint.sequence, t.sequence
-	if previous == nil && (after == through || !mayBeQueued && len(t.groups.listAfter(after)) == 0) {
+	after := savepoint.sequence
+	if previous == nil && (after == t.sequence || !mayBeQueued && len(t.groups.listAfter(after)) == 0) {
 		return
 	}
 	t.startTask(0, func(ctx context.Context) error {
@@ -69,10 +69,10 @@ func (t *Transaction) startUndo(savepoint Savepoint, keepsLocks bool) {
 		}
 		t.hasSkippedRows.Store(false)
 		if keepsLocks {
-			return t.undo(ctx, after, through, true)
+			return t.undo(ctx, after, t.sequence, true)
 		}
 		t.hasConflict.Store(false)
-		return t.release(ctx, after, through)
+		return t.release(ctx, after, t.sequence)
 	})
 }
 

@@ -110,7 +110,7 @@ func (t *Transaction) tryLocks(ctx context.Context, statement Statement, keys []
 		return t.release(ctx, f.sequence-1, f.sequence)
 	}
 	for _, request := range requests {
-		t.acquiredKeyCount += len(request.outcome.LockedRanks)
+		t.acquiredKeyCount.Add(int64(len(request.outcome.LockedRanks)))
 		for _, rank := range request.outcome.LockedRanks {
 			checked := &t.checkedLocks
 			if f.isUnlogged && statement.readTimestamp == t.statement.readTimestamp && len(checked.writes) < maxCheckedLockCount {

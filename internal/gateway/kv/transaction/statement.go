@@ -136,10 +136,8 @@ func (t *Transaction) endStatement(ctx context.Context, referencedKeys [][]byte,
 // sendStatement either locks the statement's keys and defers its writes, or prepares them.
 func (t *Transaction) sendStatement(ctx context.Context, referencedKeys [][]byte, isCommitNext bool) (hasReferences bool, err error) {
 	keyCount, sizeBytes := t.buffers.countWrites()+len(referencedKeys), t.buffers.getSizeBytes()
-	mayAcquire := t.mayAcquire(keyCount) && !t.reuse.isActive()
 	isOnlyPrepare := isCommitNext && len(t.deferred.writes) == 0 && t.lockedRow.key == nil
-	isDeferred := mayAcquire && t.defersWrites && canDefer(keyCount, sizeBytes) && !isOnlyPrepare
-	if !isDeferred && (!mayAcquire || !t.statement.IsOrdered) {
+	if !t.mayAcquire(keyCount) || t.reuse.isActive() || !t.defersWrites || !canDefer(keyCount, sizeBytes) || isOnlyPrepare {
 		return false, t.flushAll(ctx)
 	}
 	err = t.waitForTasks(ctx, 0)
@@ -157,8 +155,6 @@ func (t *Transaction) sendStatement(ctx context.Context, referencedKeys [][]byte
 		return false, t.flushAll(ctx)
 	case err != nil || t.hasConflict.Load():
 		return false, err
-	case !isDeferred:
-		return hasReferences, t.flushAll(ctx)
 	}
 	t.lockedSnapshot = cmp.Or(t.lockedSnapshot, t.reader.Snapshot().Timestamp)
 	t.deferred.addAll(&t.buffers[flushNoWaitLocks])

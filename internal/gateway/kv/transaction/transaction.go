@@ -48,7 +48,7 @@ type Transaction struct {
 	// lockedSnapshot is the snapshot of the first statement whose writes were deferred, or 0.
 	lockedSnapshot uint64
 	// acquiredKeyCount counts toward maxAcquiredKeyCount.
-	acquiredKeyCount  int
+	acquiredKeyCount  atomic.Int64
 	areLockTablesFull atomic.Bool
 
 	preconditions   []*metapb.Precondition
@@ -74,7 +74,7 @@ type Transaction struct {
 	// hasSkippedRows replaces hasConflict while reuse is enabled, so that the statement goes on writing.
 	hasSkippedRows atomic.Bool
 	reuse          rowReuse
-	// sequence numbers the last flush, and visibleSequence the last one of a finished statement.
+	// sequence numbers the last flush, and belongs to the running task. visibleSequence is the last one of a finished statement.
 	sequence, visibleSequence uint32
 	// tasks are running in the background, oldest first.
 	tasks []*task
@@ -117,7 +117,7 @@ func (t *Transaction) Put(key, value []byte) {
 func (t *Transaction) WriteUnlocked(kind storepb.WriteKind, key, value []byte) {
 	buffer := &t.buffers[flushWrites]
 	if t.err == nil && !t.hasConflict.Load() && t.Fail(buffer.add(kind, key, value)) == nil {
-		buffer.writes[len(buffer.writes)-1].needsNoLock = true
+		buffer.writes[len(buffer.writes)-1].rank = unlockedRank
 	}
 }
 

@@ -2,7 +2,9 @@ package transaction
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"math"
 
 	"github.com/jackc/pgerrcode"
 
@@ -22,17 +24,24 @@ const (
 // bufferedWrite locates one write in writeBuffer.data: its key, followed by its value.
 type bufferedWrite struct {
 	// keyPrefix is the first 16 bytes of the key, which decide most comparisons.
-	keyPrefix              [2]uint64
-	offset                 int
+	keyPrefix [2]uint64
+	offset    uint32
+	// rank is the position of the call among those of its buffer, or unlockedRank.
+	rank                   uint32
 	keyLength, valueLength uint32
 	kind                   storepb.WriteKind
-	// needsNoLock marks a key that the lock of another protects.
-	needsNoLock bool
 	// startsRow is set by EndRow.
 	startsRow bool
 	// groupID is the group whose leader was asked for the lock, or 0.
 	groupID uint32
 }
+
+// unlockedRank marks a key that the lock of another protects.
+const unlockedRank = math.MaxUint32
+
+func (w *bufferedWrite) needsNoLock() bool { return w.rank == unlockedRank }
+
+func compareRanks(a, b *bufferedWrite) int { return cmp.Compare(a.rank, b.rank) }
 
 // isOldRow is storepb.Write.IsOldRow.
 func (w *bufferedWrite) isOldRow() bool { return w.kind == storepb.Delete && w.valueLength > 0 }
@@ -53,7 +62,8 @@ func (b *writeBuffer) add(kind storepb.WriteKind, key, value []byte) error {
 			"row size %d exceeds the maximum of %d bytes", len(key)+len(value), maxWriteBytes)
 	}
 	b.writes = append(b.writes, bufferedWrite{
-		keyPrefix: getKeyPrefix(key), offset: len(b.data), keyLength: uint32(len(key)), valueLength: uint32(len(value)), kind: kind,
+		keyPrefix: getKeyPrefix(key), offset: uint32(len(b.data)), rank: uint32(len(b.writes)),
+		keyLength: uint32(len(key)), valueLength: uint32(len(value)), kind: kind,
 	})
 	b.data = append(append(b.data, key...), value...)
 	return nil
@@ -83,7 +93,7 @@ func (b *writeBuffer) addAll(other *writeBuffer) {
 		*b = newWriteBuffer()
 	}
 	for _, write := range other.writes {
-		write.offset += len(b.data)
+		write.offset += uint32(len(b.data))
 		b.writes = append(b.writes, write)
 	}
 	b.data = append(b.data, other.data...)
@@ -98,7 +108,7 @@ func (b *writeBuffer) getSizeBytes() int { return len(b.data) + len(b.writes)*bu
 func (b *writeBuffer) getKey(w *bufferedWrite) []byte { return b.data[w.offset:][:w.keyLength] }
 
 func (b *writeBuffer) getValue(w *bufferedWrite) []byte {
-	return b.data[w.offset+int(w.keyLength):][:w.valueLength]
+	return b.data[w.offset+w.keyLength:][:w.valueLength]
 }
 
 // sortAndCollapse puts the writes in key order and leaves one per key, with the effect that the
@@ -120,10 +130,11 @@ func (b *writeBuffer) sortAndCollapse(combine func(first, second storepb.WriteKi
 			collapsed[last].kind, collapsed[last].valueLength = storepb.LockUpdate, 0
 			continue
 		}
+		rank := min(collapsed[last].rank, next.rank)
 		if next.kind.IsLock() {
 			next = collapsed[last]
 		}
-		next.kind = kind
+		next.kind, next.rank = kind, rank
 		collapsed[last] = next
 	}
 	b.writes = collapsed

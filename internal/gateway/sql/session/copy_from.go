@@ -125,7 +125,7 @@ func (p *portal) runCopyFrom(node *pg.CopyStmt) error {
 	// pg_dump empties search_path, names the columns and gives no options.
 	config.IsInDump = p.isInDumpMode() || p.settings.Current.SearchPath.Text == "" && len(node.Attlist) > 0 && len(node.Options) == 0
 	p.portals.startOthers(p)
-	p.transaction.BeginWrites(kv.Statement{IsPlainInsert: true})
+	p.transaction.BeginWrites(kv.Statement{IsPlainInsert: true, IsOrdered: true})
 	if err := p.transaction.UseTable(p.getContext(), table, transaction.AddsRows, true); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package transaction_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,6 +32,56 @@ func TestOrderedLocksAreTakenInOrder(t *testing.T) {
 		c.expectAfterWait(c.second, waiting, "t", func() {
 			c.observer.MustRun("SELECT FROM jobs WHERE " + test.laterRows + " FOR UPDATE NOWAIT")
 			c.observer.Expect("SELECT id FROM jobs WHERE "+test.filter+" AND "+test.earlierRows+" FOR UPDATE SKIP LOCKED", "")
+			c.first.MustRun("ROLLBACK")
+		})
+	}
+}
+
+func TestWaitingStatementHoldsNoIndexEntryOrLaterRow(t *testing.T) {
+	t.Parallel()
+	started := sqltest.StartCluster(t)
+	c := clientPair{sqltest.Connect(t, started.DSNs[0]), sqltest.Connect(t, started.DSNs[1]), sqltest.Connect(t, started.DSNs[1]), t, started.DSNs[1]}
+	c.first.MustRun("CREATE TABLE jobs (id int PRIMARY KEY, code int UNIQUE, state text); CREATE INDEX ON jobs (state); INSERT INTO jobs SELECT generate_series(1, 120)")
+	operator, err := admin.Open(started.ClientConfig)
+	require.NoError(t, err)
+	defer operator.Close()
+	require.NoError(t, operator.Split(t.Context(), "jobs", 6, nil))
+	require.NoError(t, operator.Scatter(t.Context(), "jobs", nil))
+	const upsert = "INSERT INTO jobs SELECT generate_series(120, 1, -1) ON CONFLICT (id) DO UPDATE SET state = 'old'"
+	formatCopy := func(rowCount int) string {
+		lines := []string{"COPY jobs FROM STDIN"}
+		for id := 1; id <= rowCount; id++ {
+			lines = append(lines, fmt.Sprintf("%d\t%d\tnew", id, id))
+		}
+		return strings.Join(lines, "\n")
+	}
+	// The holder's first statements block the waiter, which must not block its later ones. Over 16,384 keys are not locked in order.
+	for _, test := range []struct {
+		rowCount                         int
+		earlier, waiter, later, expected string
+	}{
+		{120, "SELECT FROM jobs WHERE id = 120 FOR UPDATE", upsert, "UPDATE jobs SET state = 'paid'", "INSERT 0 120"},
+		{120, "SELECT FROM jobs WHERE id = 120 FOR UPDATE", "BEGIN; " + upsert + "; COMMIT", "UPDATE jobs SET state = 'paid'", "BEGIN\nINSERT 0 120\nCOMMIT"},
+		{1, "DELETE FROM jobs", formatCopy(999), "TABLE jobs; INSERT INTO jobs SELECT i, i FROM generate_series(2, 120) i; DELETE FROM jobs", "COPY 999"},
+		{1, "DELETE FROM jobs", formatCopy(17000), "TABLE jobs; INSERT INTO jobs VALUES (-1, 2); DELETE FROM jobs", "COPY 17000"},
+	} {
+		c.first.MustRun(fmt.Sprintf("DELETE FROM jobs; INSERT INTO jobs SELECT i, i, 'new' FROM generate_series(1, %d) i", test.rowCount))
+		c.first.MustRun("BEGIN; " + test.earlier)
+		c.expectAfterWait(c.second, test.waiter, test.expected, func() {
+			// A deadlock would restart the waiter, and so also let the holder pass.
+			if strings.Contains(test.waiter, upsert) {
+				c.observer.MustRun("SELECT FROM jobs WHERE id < 120 FOR UPDATE NOWAIT")
+			}
+			c.first.MustRun(test.later + "; COMMIT")
+		})
+	}
+	for _, rowCount := range []int{120, 17000} {
+		c.first.MustRun(fmt.Sprintf("DELETE FROM jobs; INSERT INTO jobs SELECT i, i, 'new' FROM generate_series(1, %d) i", rowCount))
+		c.first.MustRun("BEGIN; SELECT FROM jobs WHERE id = 1 FOR UPDATE")
+		payer := c.connect()
+		payer.MustRun("BEGIN; UPDATE jobs SET state = 'paid' WHERE id = 2")
+		c.expectAfterWait(c.second, "UPDATE jobs SET state = 'old'", fmt.Sprint("UPDATE ", rowCount), func() {
+			payer.Expect("SELECT count(*) FROM jobs WHERE state = 'paid'; COMMIT", "1\nCOMMIT")
 			c.first.MustRun("ROLLBACK")
 		})
 	}
