@@ -36,7 +36,7 @@ func (t *Transaction) acquireStatement(ctx context.Context, referencedKeys [][]b
 			f := &flush{transaction: t, statement: t.statement, kind: kind, buffer: *buffer, isUnlogged: true}
 			var requests []*writeRequest
 			requests, err = f.acquire(ctx, writes, references)
-			hasReferences = buffer.addReferenceLocks(requests) && hasReferences
+			hasReferences = !f.hasReleasedReferences && buffer.addReferenceLocks(requests) && hasReferences
 		}
 		if err = t.rankOwnDuplicate(err, ownDuplicate); ownDuplicate == nil {
 			err = t.chooseError(ctx, err, duplicate)
@@ -121,7 +121,7 @@ func (t *Transaction) listUnwrittenKeys(keys [][]byte) (unwritten [][]byte, mayA
 
 // acquire locks the keys of writes, and never waits for one while it holds a later one. It tries a window of keys in all their groups
 // at once. If one is taken, it releases the window and shrinks it, until that lies in one group, whose leader locks in order. It returns
-// the requests of the last window, which include referencedKeys.
+// the requests of the last window, which include referencedKeys unless it has released those.
 func (f *flush) acquire(ctx context.Context, writes []*bufferedWrite, referencedKeys [][]byte) ([]*writeRequest, error) {
 	t := f.transaction
 	t.acquiredKeyCount.Add(int64(len(writes) + len(referencedKeys)))
@@ -138,6 +138,12 @@ func (f *flush) acquire(ctx context.Context, writes []*bufferedWrite, referenced
 			_, err = f.waitForRoutes(ctx)
 		case slices.ContainsFunc(requests, (*writeRequest).isBlocked):
 			windowSize, err = max(f.findFirstBlocked(window, requests), countWritesOfFirstGroup(window)), f.releaseSequence(ctx)
+		case len(references) > 1 && slices.ContainsFunc(requests, (*writeRequest).lacksReference):
+			// The caller will wait for that key in another statement, whose restart could not release the others.
+			referencedKeys, f.hasReleasedReferences = nil, true
+			if err = f.releaseSequence(ctx); err == nil && len(writes) == 0 {
+				return nil, nil
+			}
 		default:
 			writes, untriedCount = writes[len(window):], untriedCount-len(window)
 			duplicate := slices.IndexFunc(requests, (*writeRequest).isDuplicate)

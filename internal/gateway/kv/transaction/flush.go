@@ -62,6 +62,8 @@ type flush struct {
 	// isUnlogged makes the flush only lock its keys, in the memory of their leaders. rowRead may then be set.
 	isUnlogged bool
 	rowRead    *storepb.RowRead
+	// hasReleasedReferences reports that acquire has got only some of its referenced keys, and has given them up.
+	hasReleasedReferences bool
 	// isUnordered reports that the flush sends all its keys at once without holding their locks, and so must not wait for one.
 	isUnordered bool
 	waitCount   int

@@ -79,6 +79,11 @@ func (r *writeRequest) needsRerouting() bool {
 	return r.outcome.Code == storepb.Code_CODE_STALE_ROUTE || r.outcome.Code == storepb.Code_CODE_FROZEN
 }
 
+// lacksReference reports that the group has locked the writes, but not all referenced keys.
+func (r *writeRequest) lacksReference() bool {
+	return len(r.referencedKeys) > 0 && r.isPrepared() && !r.outcome.HasLockedReferences
+}
+
 func (r *writeRequest) isBlocked() bool   { return r.outcome.Code == storepb.Code_CODE_BLOCKED }
 func (r *writeRequest) isDuplicate() bool { return r.outcome.Code == storepb.Code_CODE_DUPLICATE_KEY }
 

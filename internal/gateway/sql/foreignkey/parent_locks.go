@@ -33,13 +33,15 @@ func (q *Queue) LockParents(locker ParentLocker, changes *Recorder) (err error) 
 func (q *Queue) lockParents(locker ParentLocker, batches []*batch, sizeBytes *int) ([]*batch, error) {
 	var keys [][]byte
 	var remaining []*batch
-	lockedBytes := 0
+	lockedBytes, followsQuery := 0, false
 	for _, b := range batches {
-		if b.change == childWritten && len(keys)+len(b.columns[0]) <= maxBatchKeyCount && !q.isDeferred(b) && !q.hasOwnParents(b) {
-			if parentKeys := b.listParentKeys(); parentKeys != nil && locker.TryUseParent(b.Parent) {
+		if b.change == childWritten && !followsQuery && !q.isDeferred(b) && !q.hasOwnParents(b) {
+			if parentKeys := b.listParentKeys(); parentKeys != nil && len(keys)+len(parentKeys) <= maxBatchKeyCount && locker.TryUseParent(b.Parent) {
 				keys, lockedBytes = append(keys, parentKeys...), lockedBytes+b.sizeBytes
 				continue
 			}
+			// The query of b may wait, and must then hold no later parent.
+			followsQuery = true
 		}
 		remaining = append(remaining, b)
 	}
