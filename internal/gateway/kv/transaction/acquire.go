@@ -23,7 +23,7 @@ func (t *Transaction) mayAcquire(keyCount int) bool {
 func (t *Transaction) acquireStatement(ctx context.Context, referencedKeys [][]byte) (hasReferences bool, err error) {
 	for kind := range flushKindCount {
 		buffer := &t.buffers[kind]
-		ownDuplicate := buffer.sortAndCollapse(combineKinds)
+		ownDuplicate := buffer.sortAndCollapse()
 		if ownDuplicate != nil && t.statement.IsPlainInsert {
 			return false, ownDuplicate
 		}

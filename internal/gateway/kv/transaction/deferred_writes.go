@@ -60,6 +60,19 @@ func (t *Transaction) FindDeferredWrite(start, end []byte) (write storepb.Write,
 	return storepb.Write{Kind: found.kind, Key: t.deferred.getKey(found), Value: t.deferred.getValue(found)}, true
 }
 
+// deletesDeferredWrite reports whether the statement deletes a key with a deferred write, which must then be prepared first. An insert
+// and a deletion do not cancel out: in a unique index that is being built, the deletion may be that of another row's entry.
+func (t *Transaction) deletesDeferredWrite() bool {
+	buffer := &t.buffers[flushWrites]
+	return slices.ContainsFunc(buffer.writes, func(write bufferedWrite) bool {
+		if write.kind != storepb.Delete || write.needsNoLock() {
+			return false
+		}
+		earlier, _ := t.deferred.findKey(buffer.getKey(&write))
+		return earlier != nil
+	})
+}
+
 // GetLockedSnapshot implements read.Transaction.
 func (t *Transaction) GetLockedSnapshot() uint64 { return t.lockedSnapshot }
 
@@ -80,7 +93,7 @@ func (t *Transaction) LogDeferredWrites(ctx context.Context) error {
 	// The grants replace the version checks. Savepoints share the buffer, so a copy is sorted.
 	statement := Statement{IsPlainInsert: true, LockTimeout: t.statement.LockTimeout, readTimestamp: math.MaxUint64}
 	buffer := writeBuffer{data: t.deferred.data, writes: slices.Clone(t.deferred.writes)}
-	err := buffer.sortAndCollapse(combineStatementKinds)
+	err := buffer.sortAndCollapse()
 	// Only an index build can have added a key since its lock, and that validates the index itself. A PutNew would overlook
 	// the transaction's own spilled deletion of the key.
 	for index := range buffer.writes {

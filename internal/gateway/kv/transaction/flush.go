@@ -158,7 +158,7 @@ func (f *flush) run(ctx context.Context, previous *task) error {
 // prepareBuffer empties the buffer into requests, and sends them once previous, which may be nil, has ended.
 func (f *flush) prepareBuffer(ctx context.Context, previous *task) error {
 	client := f.transaction.client
-	duplicate := f.buffer.sortAndCollapse(combineKinds)
+	duplicate := f.buffer.sortAndCollapse()
 	requests, err := f.buildRequests(client.Mirror.GetLatestView())
 	if duplicate != nil && f.statement.IsPlainInsert {
 		err = duplicate

@@ -144,7 +144,7 @@ func (t *Transaction) sendStatement(ctx context.Context, referencedKeys [][]byte
 	if err == nil && t.statement.readTimestamp != math.MaxUint64 {
 		err = t.confirmSnapshot(ctx)
 	}
-	if err == nil && !canDefer(len(t.deferred.writes)+keyCount, t.deferred.getSizeBytes()+sizeBytes) {
+	if err == nil && (!canDefer(len(t.deferred.writes)+keyCount, t.deferred.getSizeBytes()+sizeBytes) || t.deletesDeferredWrite()) {
 		err = t.LogDeferredWrites(ctx)
 	}
 	if err == nil {

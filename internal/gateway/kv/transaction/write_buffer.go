@@ -113,7 +113,7 @@ func (b *writeBuffer) getValue(w *bufferedWrite) []byte {
 
 // sortAndCollapse puts the writes in key order and leaves one per key, with the effect that the
 // key's writes would have had in the order of their calls. It returns the first duplicate, and leaves only a lock of each.
-func (b *writeBuffer) sortAndCollapse(combine func(first, second storepb.WriteKind) (storepb.WriteKind, bool)) (duplicate error) {
+func (b *writeBuffer) sortAndCollapse() (duplicate error) {
 	b.sortWrites(b.writes, nil)
 	collapsed := b.writes[:0]
 	for _, next := range b.writes {
@@ -122,7 +122,7 @@ func (b *writeBuffer) sortAndCollapse(combine func(first, second storepb.WriteKi
 			collapsed = append(collapsed, next)
 			continue
 		}
-		kind, isValid := combine(collapsed[last].kind, next.kind)
+		kind, isValid := combineKinds(collapsed[last].kind, next.kind)
 		if !isValid {
 			if duplicate == nil {
 				duplicate = b.newKeyExistsError(&next)
@@ -162,12 +162,4 @@ func combineKinds(first, second storepb.WriteKind) (storepb.WriteKind, bool) {
 		return storepb.Reinsert, second != storepb.Insert
 	}
 	return storepb.Replace, second != storepb.Insert
-}
-
-// combineStatementKinds is combineKinds for the writes of two statements, of which the second sees the first.
-func combineStatementKinds(first, second storepb.WriteKind) (storepb.WriteKind, bool) {
-	if first == storepb.Insert && second == storepb.Delete {
-		return storepb.LockUpdate, true
-	}
-	return combineKinds(first, second)
 }

@@ -43,7 +43,7 @@ func TestCollapsedWritesEqualSequentialWrites(t *testing.T) {
 			modes[key] = max(modes[key], kind.GetLockMode())
 			isValid = applyWrite(expected, kind, []byte(key), []byte{byte(i)}) && isValid
 		}
-		isAccepted := buffer.sortAndCollapse(combineKinds) == nil
+		isAccepted := buffer.sortAndCollapse() == nil
 		for i := 0; isAccepted && i < len(buffer.writes); i++ {
 			write := &buffer.writes[i]
 			require.True(t, i == 0 || bytes.Compare(buffer.getKey(&buffer.writes[i-1]), buffer.getKey(write)) < 0)
@@ -84,8 +84,6 @@ func TestDeferredWritesAreInsertsOnlyOfNewKeys(t *testing.T) {
 	}{
 		{[]storepb.WriteKind{storepb.Insert, storepb.Put}, storepb.Insert},
 		{[]storepb.WriteKind{storepb.Insert, storepb.LockUpdate, storepb.Replace}, storepb.Insert},
-		{[]storepb.WriteKind{storepb.Insert, storepb.Delete, storepb.Insert}, storepb.Insert},
-		{[]storepb.WriteKind{storepb.Insert, storepb.Put, storepb.Delete}, storepb.LockUpdate},
 		{[]storepb.WriteKind{storepb.Delete, storepb.Insert}, storepb.Reinsert},
 		{[]storepb.WriteKind{storepb.Delete, storepb.Insert, storepb.Delete}, storepb.Delete},
 	} {
@@ -93,7 +91,7 @@ func TestDeferredWritesAreInsertsOnlyOfNewKeys(t *testing.T) {
 		for _, kind := range test.kinds {
 			require.NoError(t, buffer.add(kind, []byte("key"), nil))
 		}
-		require.NoError(t, buffer.sortAndCollapse(combineStatementKinds))
+		require.NoError(t, buffer.sortAndCollapse())
 		require.Equal(t, test.expected, buffer.writes[0].kind, test.kinds)
 	}
 }

@@ -69,3 +69,24 @@ func TestAcceptedInsertCommitsBesideIndexBuild(t *testing.T) {
 		require.Equal(t, test.buildOutput, getBuildOutput())
 	}
 }
+
+func TestIndexBuildKeepsNoEntryOfAReplacedRow(t *testing.T) {
+	c := sqltest.StartCluster(t)
+	builder, writer := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
+	writer.MustRun("CREATE TABLE items (id int PRIMARY KEY, code int); INSERT INTO items SELECT n, n FROM generate_series(1, 50000) n")
+	clustertest.PauseStores(t, c)
+	getBuildOutput := sync.OnceValue(func() string { return builder.Run("CREATE UNIQUE INDEX ON items (code)") })
+	go getBuildOutput()
+	writer.WaitUntil("SELECT building_index_count FROM ordex_tables WHERE name = 'items'", "1")
+	for _, store := range c.Stores {
+		store.Resume()
+	}
+	// The insert fails if the build has already added the entry of row 5.
+	writer.Run("BEGIN; INSERT INTO items VALUES (0, 5); DELETE FROM items WHERE id = 5")
+	if writer.TxStatus() == 'T' {
+		writer.WaitUntil("SELECT count(*) FROM pg_locks WHERE NOT granted", "1")
+	}
+	writer.MustRun("COMMIT")
+	require.Contains(t, []string{"CREATE INDEX", "ERROR 23505"}, getBuildOutput())
+	writer.Expect("SELECT id FROM items WHERE code = 5", writer.MustRun("SELECT id FROM items WHERE code + 0 = 5"))
+}
