@@ -1,6 +1,7 @@
 package encoding
 
 import (
+	"bytes"
 	"math/bits"
 
 	"github.com/cespare/xxhash/v2"
@@ -17,10 +18,14 @@ const (
 	MaxBucketCount = 256
 )
 
-// ComputeBucket returns the bucket of key, which has a whole first column and no header. It hashes the
-// column's key encoding, which is the same for all values that compare equal.
-func ComputeBucket(key []byte, bucketCount int) int {
-	return hashColumn(key[IndexIDLength:GetPrefixLength(key)], bucketCount)
+// FindBucket returns the only bucket of the keys from start up to end, which is nil for a point. Neither has a header, and c
+// is their first column. It hashes the column's key encoding, which is the same for all values that compare equal.
+func (c *KeyColumn) FindBucket(start, end []byte, bucketCount int) (bucket int, isFound bool) {
+	length := findTypedColumnEnd(start, IndexIDLength, c.getRawLength())
+	if length < 0 || end != nil && !bytes.HasPrefix(end, start[:length]) {
+		return 0, false
+	}
+	return hashColumn(start[IndexIDLength:length], bucketCount), true
 }
 
 func hashColumn(column []byte, bucketCount int) int {
@@ -28,12 +33,12 @@ func hashColumn(column []byte, bucketCount int) int {
 	return int(bucket)
 }
 
-// InsertBucket inserts the header into the key at buffer[start:], unless bucketCount is 0.
-func InsertBucket(buffer []byte, start, bucketCount int) []byte {
+// InsertBucket inserts the header into the key at buffer[start:], whose first column is c, unless bucketCount is 0.
+func (c *KeyColumn) InsertBucket(buffer []byte, start, bucketCount int) []byte {
 	if bucketCount == 0 {
 		return buffer
 	}
-	bucket := ComputeBucket(buffer[start:], bucketCount)
+	bucket, _ := c.FindBucket(buffer[start:], nil, bucketCount)
 	buffer = append(buffer, 0, 0)
 	header := buffer[start+IndexIDLength:]
 	copy(header[BucketHeaderLength:], header)

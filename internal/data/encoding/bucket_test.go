@@ -13,7 +13,7 @@ import (
 )
 
 func encodeBucketedKey(column KeyColumn, bucketCount int, value types.Datum) []byte {
-	return InsertBucket(column.Append(AppendIndexID(nil, 7), value), 0, bucketCount)
+	return column.InsertBucket(column.Append(AppendIndexID(nil, 7), value), 0, bucketCount)
 }
 
 // TestStoredBuckets fails if the hash changes, which would hide existing rows from lookups.

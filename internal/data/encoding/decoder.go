@@ -21,6 +21,7 @@ const noSlot = -1
 type keyField struct {
 	slot      int
 	isEscaped bool
+	rawLength uint8
 }
 
 // slotCopy fills a second slot of one column.
@@ -65,7 +66,7 @@ func NewDecoder(layout *IndexLayout, slots []ColumnSlot) (*Decoder, error) {
 	}
 	keyFieldCount, valueFieldCount := 0, 0
 	for _, column := range keyColumns {
-		field := keyField{slot: noSlot, isEscaped: column.Type.Kind == types.KindBytea}
+		field := keyField{slot: noSlot, isEscaped: column.isEscaped(), rawLength: uint8(column.getRawLength())}
 		if !column.IsLossy() {
 			field.slot = takeSlot(column.Column)
 		}
@@ -102,7 +103,7 @@ func (d *Decoder) Decode(key, value []byte, row []types.Datum, scratch *[]byte) 
 			offset += 1 + int(width)
 			datum = types.NewInt(int64(binary.BigEndian.Uint64(key[offset-8:]) & (math.MaxUint64 >> ((64 - 8*width) & 63))))
 		} else {
-			end := findColumnEnd(key, offset)
+			end := findTypedColumnEnd(key, offset, int(field.rawLength))
 			if end < 0 {
 				return newCorruptionError(key)
 			}
@@ -183,7 +184,7 @@ func (d *Decoder) AppendProjection(projected, key, value []byte) ([]byte, error)
 }
 
 // AppendPacked appends the form in which d is sent to a store: its fields as packed values. Second
-// slots of a column are left out.
+// slots of a column are left out. It decodes key columns only if the layout HasPortableKeys.
 func (d *Decoder) AppendPacked(buffer []byte) []byte {
 	buffer = types.NewInt(int64(len(d.keyFields))).AppendPacked(buffer)
 	for _, field := range d.keyFields {

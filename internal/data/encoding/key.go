@@ -2,7 +2,7 @@
 //
 // A key is a big-endian index ID followed by columns. Two properties carry the rest of the system:
 // the byte order of keys is the SQL order of their columns, and a column's length can be found
-// without a schema, so a store can compute key prefixes. docs/internals/formats.md specifies the bytes.
+// without a schema, so a store can compute key prefixes. For a pg_lsn, that length can be too short. docs/internals/formats.md specifies the bytes.
 package encoding
 
 import (
@@ -150,10 +150,22 @@ func (c KeyColumn) appendBytesValue(key []byte, value types.Datum) []byte {
 	}
 }
 
-// appendUnterminated appends text or bytea. Text has no zero bytes, so it needs no escapes.
+// isEscaped reports whether the bytes of a value are escaped. Text has no zero bytes, so it needs no escapes.
+func (c *KeyColumn) isEscaped() bool { return c.Type.Kind == types.KindBytea }
+
+// getRawLength returns the length of the values that keys have without escapes although they contain zero bytes, or 0.
+// Such keys have the right order, but only the type tells where they end.
+func (c *KeyColumn) getRawLength() int {
+	if c.Type.Kind == types.KindLSN && !c.Type.IsArray {
+		return int(c.Type.Size())
+	}
+	return 0
+}
+
+// appendUnterminated appends the bytes of a value without the terminator.
 func (c KeyColumn) appendUnterminated(key, data []byte) []byte {
 	key = append(key, tagTerminated)
-	if c.Type.Kind == types.KindBytea {
+	if c.isEscaped() {
 		return appendEscaped(key, data)
 	}
 	return append(key, data...)
@@ -255,6 +267,17 @@ func findColumnEnd(key []byte, offset int) int {
 		return -1
 	}
 	return offset + length
+}
+
+// findTypedColumnEnd is findColumnEnd for a column whose getRawLength is rawLength.
+func findTypedColumnEnd(key []byte, offset, rawLength int) int {
+	if rawLength == 0 || offset >= len(key) || columnLengths[key[offset]] != lengthTerminated {
+		return findColumnEnd(key, offset)
+	}
+	if end := offset + 1 + rawLength + 1; end <= len(key) {
+		return end
+	}
+	return -1
 }
 
 // GetPrefixLength returns the length of the index ID and the first column of key, with its bucket header, or len(key)

@@ -13,9 +13,10 @@ import (
 func DecodeKeyColumns(row []types.Datum, columns []KeyColumn, key []byte, scratch *[]byte) {
 	start := 0
 	for i := range columns {
-		column, end := &columns[i], findColumnEnd(key, start)
+		column := &columns[i]
+		end := findTypedColumnEnd(key, start, column.getRawLength())
 		if !column.IsLossy() {
-			row[column.Column] = decodeColumn(key, start, end, column.Type.Kind == types.KindBytea, scratch)
+			row[column.Column] = decodeColumn(key, start, end, column.isEscaped(), scratch)
 		}
 		start = end
 	}

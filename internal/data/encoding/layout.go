@@ -48,6 +48,11 @@ func (l *IndexLayout) HasColumn(column int) bool {
 		slices.ContainsFunc(l.StoredColumns, func(candidate StoredColumn) bool { return candidate.Column == column })
 }
 
+// HasPortableKeys reports whether a store can decode the keys without the types of their columns.
+func (l *IndexLayout) HasPortableKeys() bool {
+	return !slices.ContainsFunc(l.KeyColumns, func(column KeyColumn) bool { return column.getRawLength() > 0 })
+}
+
 // AppendKey appends the key of the entry for a table row. isUnique reports that another row with
 // the same key violates uniqueness: IsUnique is set and, without HasEqualNulls, no key column is NULL.
 func (l *IndexLayout) AppendKey(key []byte, row []types.Datum) (result []byte, isUnique bool) {

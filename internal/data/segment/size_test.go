@@ -32,7 +32,8 @@ func newFullShop(t testing.TB) *shop.Shop {
 func listOrderIDs(count int) (ids []int64) {
 	key := make([]byte, encoding.IndexIDLength, 32)
 	for id := int64(fullOrderCount * 3 / 4); len(ids) < count; id++ {
-		if encoding.ComputeBucket(encoding.KeyColumn{Type: types.Int8}.Append(key, types.NewInt(id)), bucketCount) == 0 {
+		column := encoding.KeyColumn{Type: types.Int8}
+		if bucket, _ := column.FindBucket(column.Append(key, types.NewInt(id)), nil, bucketCount); bucket == 0 {
 			ids = append(ids, id)
 		}
 	}

@@ -20,7 +20,7 @@ func appendLockKey(buffer []byte, lock planner.RowLock, row []types.Datum) []byt
 	for i, column := range layout.KeyColumns {
 		key = column.Append(key, row[lock.KeyOffset+i])
 	}
-	return encoding.InsertBucket(key, len(buffer), layout.BucketCount)
+	return layout.KeyColumns[0].InsertBucket(key, len(buffer), layout.BucketCount)
 }
 
 // bufferLocks buffers those of a row's locks that do not skip.

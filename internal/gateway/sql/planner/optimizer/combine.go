@@ -147,7 +147,7 @@ func isVolatileStep(step plan.Step) bool {
 // combineEntries makes the stores combine the entries of lookup, if that is possible and can save anything.
 func (c *combination) combineEntries(lookup *plan.Lookup) bool {
 	read := c.reads[lookup]
-	if lookup.Merge || lookup.Spans.IsSinglePoint() || read.aggregation != nil || read.hasFewEntries {
+	if lookup.Merge || lookup.Spans.IsSinglePoint() || read.aggregation != nil || read.hasFewEntries || !read.index.Layout.HasPortableKeys() {
 		return false
 	}
 	columns := read.listColumns(func(slot int) bool { return slices.Contains(lookup.Slots, slot) })

@@ -38,8 +38,10 @@ func (r *tableRead) listColumns(isIncluded func(slot int) bool) []encoding.Colum
 	return columns
 }
 
+// listAllColumns returns the columns that a store can decode.
 func (r *tableRead) listAllColumns() []encoding.ColumnSlot {
-	return r.listColumns(func(int) bool { return true })
+	hasPortableKeys := r.index.Layout.HasPortableKeys()
+	return r.listColumns(func(int) bool { return hasPortableKeys })
 }
 
 // pushConditions takes the conditions that the store can evaluate, and returns the others.

@@ -1,7 +1,6 @@
 package span
 
 import (
-	"bytes"
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/data/encoding"
@@ -30,9 +29,8 @@ func (b *Builder) assignBuckets(spans *plan.Spans, firstSpan, firstByte int) {
 	for _, span := range spans.List[firstSpan:endSpan] {
 		start, end := spans.GetBounds(span)
 		firstBucket, endBucket := 0, b.bucketCount
-		if end == nil || encoding.HasWholePrefix(start) && bytes.HasPrefix(end, start[:encoding.GetPrefixLength(start)]) {
-			firstBucket = encoding.ComputeBucket(start, b.bucketCount)
-			endBucket = firstBucket + 1
+		if bucket, isFound := b.firstColumn.FindBucket(start, end, b.bucketCount); isFound {
+			firstBucket, endBucket = bucket, bucket+1
 		}
 		span.PrefixLength = max(span.PrefixLength, encoding.IndexIDLength) + encoding.BucketHeaderLength
 		for bucket := firstBucket; bucket < endBucket; bucket++ {

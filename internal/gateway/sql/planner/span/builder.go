@@ -22,6 +22,7 @@ const maxKeyBytes = 64 << 20
 type Builder struct {
 	indexID      uint32
 	bucketCount  int
+	firstColumn  encoding.KeyColumn
 	terms        []term
 	conditions   []expr.Expr
 	isSingleSpan bool
@@ -168,7 +169,7 @@ func NewFetchBuilder(table *logical.Table) plan.SpanBuilder {
 	for _, column := range layout.KeyColumns {
 		result.levels = append(result.levels, level{column: column, operands: []operand{newOperand(table.GetColumn(column.Column), nil)}})
 	}
-	return &fetchBuilder{Builder{indexID: layout.IndexID, bucketCount: layout.BucketCount, terms: []term{result}, isSingleSpan: true}}
+	return &fetchBuilder{Builder{indexID: layout.IndexID, bucketCount: layout.BucketCount, firstColumn: layout.KeyColumns[0], terms: []term{result}, isSingleSpan: true}}
 }
 
 type fetchBuilder struct{ Builder }
@@ -237,7 +238,7 @@ func (b *Builder) appendSingleSpan(ctx *expr.Context, row []types.Datum, spans *
 	}
 	spans.Keys = keys
 	if b.bucketCount > 0 && b.hasFixedBucket() {
-		spans.Keys = encoding.InsertBucket(keys, start, b.bucketCount)
+		spans.Keys = b.firstColumn.InsertBucket(keys, start, b.bucketCount)
 	}
 	if end := int32(len(spans.Keys)); term.isPoint {
 		spans.List = append(spans.List, plan.Span{Start: int32(start), Middle: end, End: end})

@@ -225,7 +225,7 @@ func (d *deriver) matchBound(predicate *Predicate, depth int) (result bound, isE
 }
 
 func (d *deriver) buildScan(conjuncts []*Predicate, or *Predicate, matches []termMatch) *Scan {
-	builder := &Builder{indexID: d.layout.IndexID, bucketCount: d.layout.BucketCount}
+	builder := &Builder{indexID: d.layout.IndexID, bucketCount: d.layout.BucketCount, firstColumn: d.layout.KeyColumns[0]}
 	scan := &Scan{Builder: builder, IsPoints: true}
 	// exactCounts has, for each predicate, the number of leading matches that all express it exactly.
 	exactCounts, isUsed := map[*Predicate]int{}, map[*Predicate]bool{}
