@@ -252,10 +252,6 @@ func getWrittenSlots(step plan.Step) (slots []int) {
 func getReadSlots(step plan.Step) []int {
 	slots := appendExpressionSlots(nil, plan.ListExpressions(step)...)
 	switch step := step.(type) {
-	case *plan.Lookup:
-		return slices.Clone(step.Spans.GetInputSlots())
-	case *plan.Generate:
-		return slices.Clone(step.Generator.GetInputSlots())
 	case *plan.SharedScan:
 		return appendColumnSlots(nil, step.Source.Inputs)
 	case *plan.Distinct:

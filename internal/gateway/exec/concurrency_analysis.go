@@ -51,9 +51,6 @@ func hasUnpredictableStop(nested *plan.Nested) bool {
 func hasVolatileExpression(steps []plan.Step) bool {
 	isVolatile := func(expression expr.Expr) bool { return expression != nil && expr.IsVolatile(expression) }
 	return slices.ContainsFunc(steps, func(step plan.Step) bool {
-		if generate, isGenerate := step.(*plan.Generate); isGenerate {
-			return generate.IsVolatile
-		}
 		return slices.ContainsFunc(plan.ListExpressions(step), isVolatile) || slices.ContainsFunc(plan.ListPipelines(step), hasVolatileExpression)
 	})
 }

@@ -91,7 +91,7 @@ func describeLookup(step *plan.Lookup) (title string, details []string) {
 		title = "Inverted Index Scan"
 	case step.Merge:
 		title = "Merged Index Scan"
-	case len(step.Spans.GetInputSlots()) > 0:
+	case len(getReadSlots(step)) > 0:
 		title = "Lookup Join"
 	default:
 		title = "Index Scan"

@@ -81,9 +81,9 @@ func (f *firstColumnSpans) AppendSpans(ctx *expr.Context, row []types.Datum, spa
 	return err
 }
 
-func (f *firstColumnSpans) GetInputSlots() []int { return appendExpressionSlots(nil, f.base) }
-func (f *firstColumnSpans) IsSinglePoint() bool  { return f.layout.IsUnique && f.keyCount == 1 }
-func (f *firstColumnSpans) String() string       { return fmt.Sprintf("%d keys from %s", f.keyCount, f.base) }
+func (f *firstColumnSpans) ListExpressions() []expr.Expr { return []expr.Expr{f.base} }
+func (f *firstColumnSpans) IsSinglePoint() bool          { return f.layout.IsUnique && f.keyCount == 1 }
+func (f *firstColumnSpans) String() string               { return fmt.Sprintf("%d keys from %s", f.keyCount, f.base) }
 
 // planBuilder allocates the slots of a plan.
 type planBuilder struct {

@@ -33,7 +33,7 @@ type Generator interface {
 	// Start evaluates the arguments on row. Each call of the returned iterator sets the function's
 	// slots in row and reports true, or reports false after the last row.
 	Start(ctx *expr.Context, row []types.Datum) (func(row []types.Datum) (bool, error), error)
-	// GetInputSlots lists the slots that Start reads.
-	GetInputSlots() []int
+	// ListExpressions returns all that Start and the iterator evaluate. Some may be nil.
+	ListExpressions() []expr.Expr
 	String() string
 }

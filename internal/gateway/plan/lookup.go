@@ -55,15 +55,15 @@ type SpanBuilder interface {
 	// buckets. It leaves the earlier contents of spans unchanged. It runs once per input row, so it
 	// does not allocate.
 	AppendSpans(ctx *expr.Context, row []types.Datum, spans *Spans) error
-	// GetInputSlots lists the slots that AppendSpans reads.
-	GetInputSlots() []int
+	// ListExpressions returns all that AppendSpans evaluates.
+	ListExpressions() []expr.Expr
 	// IsSinglePoint reports whether every input row gives at most one span, which is a point.
 	IsSinglePoint() bool
 	// String describes the conditions for EXPLAIN. It is empty for a full scan.
 	String() string
 }
 
-// TermBuilder derives the terms to read from an input row. SpanBuilder.GetInputSlots includes its slots.
+// TermBuilder derives the terms to read from an input row. SpanBuilder.ListExpressions includes its expressions.
 type TermBuilder interface {
 	BuildSearch(ctx *expr.Context, row []types.Datum) (encoding.TermSearch, error)
 }

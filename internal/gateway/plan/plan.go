@@ -13,8 +13,6 @@
 package plan
 
 import (
-	"slices"
-
 	"ordex.invalid/ordex.git/internal/data/expr"
 )
 
@@ -58,8 +56,6 @@ type Generate struct {
 	Generator Generator
 	// Slots lists the slots that the generator's iterator sets.
 	Slots []int
-	// IsVolatile reports that Generator evaluates a volatile expression.
-	IsVolatile bool
 }
 
 // Limit skips Offset rows and then passes at most Count rows. Both are bigint expressions over
@@ -173,27 +169,6 @@ type Nested struct {
 	// MaxMatchCount, unless 0, is a small number of entries per input row that is rarely exceeded. They are read at
 	// once, even if the first may be enough.
 	MaxMatchCount int
-}
-
-// ListExpressions returns the expressions that step evaluates itself. Some may be nil.
-func ListExpressions(step Step) (expressions []expr.Expr) {
-	switch step := step.(type) {
-	case *Filter:
-		return []expr.Expr{step.Predicate}
-	case *Alternatives:
-		return []expr.Expr{step.Condition}
-	case *Project:
-		return step.Expressions
-	case *Limit:
-		return []expr.Expr{step.Count, step.Offset, step.Locker}
-	case *Values:
-		return slices.Concat(step.Rows...)
-	case *Aggregate:
-		for _, call := range step.Calls {
-			expressions = append(expressions, call.Function.Argument, call.Filter)
-		}
-	}
-	return expressions
 }
 
 func (*Filter) isStep()    {}

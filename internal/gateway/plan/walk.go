@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"fmt"
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/data/expr"
@@ -19,8 +20,39 @@ func ListPipelines(step Step) [][]Step {
 		return step.Branches
 	case *Alternatives:
 		return step.Branches
+	case *Filter, *Project, *Values, *Generate, *Limit, *Sort, *Distinct, *Aggregate, *Lookup, *SharedScan:
+		return nil
 	}
-	return nil
+	panic(fmt.Sprintf("the pipelines of the plan step %T are unknown", step))
+}
+
+// ListExpressions returns the expressions that step evaluates itself. Some may be nil. Those of a Pushdown are left out, since
+// a store evaluates only functions without effects. Guards rely on the list, so an unknown step is an error.
+func ListExpressions(step Step) (expressions []expr.Expr) {
+	switch step := step.(type) {
+	case *Filter:
+		return []expr.Expr{step.Predicate}
+	case *Alternatives:
+		return []expr.Expr{step.Condition}
+	case *Project:
+		return step.Expressions
+	case *Limit:
+		return []expr.Expr{step.Count, step.Offset, step.Locker}
+	case *Values:
+		return slices.Concat(step.Rows...)
+	case *Generate:
+		return step.Generator.ListExpressions()
+	case *Lookup:
+		return step.Spans.ListExpressions()
+	case *Aggregate:
+		for _, call := range step.Calls {
+			expressions = append(expressions, call.Function.Argument, call.Filter)
+		}
+		return expressions
+	case *Sort, *Distinct, *HashJoin, *Nested, *Iterate, *MergeUnion, *SharedScan:
+		return nil
+	}
+	panic(fmt.Sprintf("the expressions of the plan step %T are unknown", step))
 }
 
 // HasSessionEffect reports whether the plan calls a function such as nextval.

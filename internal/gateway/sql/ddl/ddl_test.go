@@ -92,6 +92,15 @@ func testRefusals(_ *testing.T, client, _ *sqltest.Client) {
 		"ALTER TABLE parent ADD COLUMN b uuid DEFAULT gen_random_uuid()",
 		"ALTER TABLE parent DROP COLUMN id",
 		"CREATE MATERIALIZED VIEW everything AS SELECT set_config('role', 'none', false)",
+		"CREATE MATERIALIZED VIEW everything AS SELECT * FROM generate_series(1, length(set_config('search_path', 'app', false))) WITH NO DATA",
+		"CREATE MATERIALIZED VIEW everything AS SELECT unnest(ARRAY[set_config('search_path', 'app', false)])",
+		"CREATE MATERIALIZED VIEW everything AS SELECT lag(set_config('search_path', a::text, false)) OVER (ORDER BY id) FROM parent",
+		"CREATE MATERIALIZED VIEW everything AS SELECT id FROM parent WHERE id = length(set_config('search_path', 'app', false))",
+		"CREATE MATERIALIZED VIEW everything AS WITH shared AS (SELECT * FROM unnest(ARRAY[set_config('role', 'none', false)])) TABLE shared UNION TABLE shared",
+		"CREATE MATERIALIZED VIEW everything AS SELECT string_agg('a', set_config('role', 'none', false)) FROM parent",
+		"CREATE MATERIALIZED VIEW everything AS SELECT percentile_disc(length(set_config('role', 'none', false)) / 9.0) WITHIN GROUP (ORDER BY a) FROM parent",
+		"CREATE MATERIALIZED VIEW everything AS SELECT sum(a) OVER (ROWS length(set_config('role', 'none', false)) PRECEDING) FROM parent",
+		"CREATE MATERIALIZED VIEW everything AS SELECT slot_name FROM pg_create_logical_replication_slot('taken', 'pgoutput')",
 		"CREATE TABLE child AS TABLE parent FOR UPDATE",
 	} {
 		client.Expect(text, "ERROR 0A000")

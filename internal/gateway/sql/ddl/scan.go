@@ -27,9 +27,9 @@ func (k keySpan) AppendSpans(_ *expr.Context, _ []types.Datum, spans *plan.Spans
 	return nil
 }
 
-func (keySpan) GetInputSlots() []int { return nil }
-func (keySpan) IsSinglePoint() bool  { return false }
-func (keySpan) String() string       { return "" }
+func (keySpan) ListExpressions() []expr.Expr { return nil }
+func (keySpan) IsSinglePoint() bool          { return false }
+func (keySpan) String() string               { return "" }
 
 // scanRows calls visit for each row that reader sees.
 func (s *statement) scanRows(reader *kv.Reader, table *catalog.Table, visit func(row []types.Datum) error) error {

@@ -80,8 +80,8 @@ func (s *Scan) listTables(ctx *expr.Context, input []types.Datum) ([]*numberedTa
 	return []*numberedTable{found.table}, err
 }
 
-// GetInputSlots implements plan.Generator.
-func (s *Scan) GetInputSlots() []int { return append(listSlots(s.key), listSlots(s.columnNumber)...) }
+// ListExpressions implements plan.Generator.
+func (s *Scan) ListExpressions() []expr.Expr { return []expr.Expr{s.key, s.columnNumber} }
 
 func (s *Scan) String() string {
 	if s.key == nil {

@@ -38,8 +38,8 @@ func (s *PartScan) Start(ctx *expr.Context, _ []types.Datum) (func([]types.Datum
 	}, nil
 }
 
-// GetInputSlots implements plan.Generator.
-func (s *PartScan) GetInputSlots() []int { return nil }
+// ListExpressions implements plan.Generator.
+func (s *PartScan) ListExpressions() []expr.Expr { return nil }
 
 // GetRowEstimate implements optimizer.EstimatedGenerator.
 func (s *PartScan) GetRowEstimate() float64 { return s.Part.RowEstimate }

@@ -22,7 +22,9 @@ func (r Renaming) renameGenerators(query *Query) {
 
 func (r Renaming) renameGenerator(relation *Relation) {
 	original := relation.Generate
-	generator := &renamedGenerator{Generator: original.Generator, outputSlots: original.Slots, renaming: r}
+	generator := &renamedGenerator{
+		Generator: original.Generator, inputSlots: GetInputSlots(original.Generator.ListExpressions()...), outputSlots: original.Slots, renaming: r,
+	}
 	relation.Generate = &plan.Generate{Generator: generator, Slots: mapSlice(original.Slots, r.GetSlot)}
 	relation.Arguments = mapSlice(relation.Arguments, r.Apply)
 }
@@ -64,6 +66,7 @@ func (r Renaming) renameRelationInputs(original, result *Query, sharedCopies map
 // renamedGenerator runs Generator on a row of its own, and translates the slots that it reads and writes.
 type renamedGenerator struct {
 	plan.Generator
+	inputSlots  SlotSet
 	outputSlots []int
 	renaming    Renaming
 }
@@ -71,7 +74,7 @@ type renamedGenerator struct {
 // Start implements plan.Generator.
 func (g *renamedGenerator) Start(ctx *expr.Context, input []types.Datum) (func([]types.Datum) (bool, error), error) {
 	row := slices.Clone(input)
-	for _, slot := range g.Generator.GetInputSlots() {
+	for slot := range g.inputSlots.All() {
 		row[slot] = input[g.renaming.GetSlot(slot)]
 	}
 	nextRow, err := g.Generator.Start(ctx, row)
@@ -84,7 +87,7 @@ func (g *renamedGenerator) Start(ctx *expr.Context, input []types.Datum) (func([
 	}, err
 }
 
-// GetInputSlots implements plan.Generator.
-func (g *renamedGenerator) GetInputSlots() []int {
-	return mapSlice(g.Generator.GetInputSlots(), g.renaming.GetSlot)
+// ListExpressions implements plan.Generator.
+func (g *renamedGenerator) ListExpressions() []expr.Expr {
+	return mapSlice(g.Generator.ListExpressions(), g.renaming.Apply)
 }

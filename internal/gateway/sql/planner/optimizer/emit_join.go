@@ -112,7 +112,7 @@ func (p *pipeline) emitJoin(choice *joinChoice, isFirst bool) {
 	case node.Values != nil:
 		p.add(node.Values)
 	case node.Generate != nil:
-		p.add(&plan.Generate{Generator: cmp.Or(choice.generator, node.Generate.Generator), Slots: node.Generate.Slots, IsVolatile: node.IsVolatile()})
+		p.add(&plan.Generate{Generator: cmp.Or(choice.generator, node.Generate.Generator), Slots: node.Generate.Slots})
 	case node.Join == plan.Inner && isFirst && !hasScalarAggregate(choice.child):
 		p.emitQuery(choice.child)
 	default:
@@ -223,7 +223,7 @@ func (p *pipeline) addLookup(lookup *plan.Lookup, read *tableRead, conditions []
 	lookup.IndexID, lookup.IsTableScan = read.index.ID, read.index == read.table.GetPrimaryIndex() && !lookup.Spans.IsSinglePoint() && lookup.Spans.String() == ""
 	p.reads[lookup] = read
 	// A key that the index entry supplies does not make this Lookup wait for the fetch of that entry's row.
-	p.indexSlots.Add(lookup.Spans.GetInputSlots()...)
+	p.indexSlots.Add(slices.Collect(getStepInputs(lookup).All())...)
 	p.add(lookup)
 	return read.pushConditions(conditions)
 }

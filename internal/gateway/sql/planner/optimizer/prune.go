@@ -83,10 +83,6 @@ func (p *storeProgram) String() string {
 func getStepInputs(step plan.Step) logical.SlotSet {
 	slots := logical.GetInputSlots(plan.ListExpressions(step)...)
 	switch step := step.(type) {
-	case *plan.Lookup:
-		slots.Add(step.Spans.GetInputSlots()...)
-	case *plan.Generate:
-		slots.Add(step.Generator.GetInputSlots()...)
 	case *plan.SharedScan:
 		slots.AddColumns(step.Source.Inputs)
 	case *plan.Sort:

@@ -55,7 +55,7 @@ func (g *Group) NewRelation() *logical.Relation {
 	if g.ordinality != nil {
 		step.Slots = append(step.Slots, g.ordinality.Slot)
 	}
-	return &logical.Relation{Generate: step, Arguments: g.listArguments()}
+	return &logical.Relation{Generate: step, Arguments: g.ListExpressions()}
 }
 
 // NewSeriesLength returns an expression for about the number of values of the first function, or nil if that is no series.
@@ -107,7 +107,8 @@ func (g *Group) Start(ctx *expr.Context, row []types.Datum) (func(row []types.Da
 	}, nil
 }
 
-func (g *Group) listArguments() (all []expr.Expr) {
+// ListExpressions implements plan.Generator.
+func (g *Group) ListExpressions() (all []expr.Expr) {
 	for _, function := range g.functions {
 		_, arguments, _ := function.describe()
 		all = append(all, arguments...)
@@ -116,10 +117,6 @@ func (g *Group) listArguments() (all []expr.Expr) {
 		}
 	}
 	return all
-}
-
-func (g *Group) GetInputSlots() []int {
-	return slices.Collect(logical.GetInputSlots(g.listArguments()...).All())
 }
 
 func (g *Group) String() string {

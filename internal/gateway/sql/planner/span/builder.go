@@ -130,28 +130,32 @@ func (b *Builder) WithMergeDepth(depth int) *Builder {
 // IsSinglePoint implements plan.SpanBuilder.
 func (b *Builder) IsSinglePoint() bool { return b.isSingleSpan && b.terms[0].isPoint }
 
-// GetInputSlots implements plan.SpanBuilder.
-func (b *Builder) GetInputSlots() []int {
-	var slots logical.SlotSet
+// ListExpressions implements plan.SpanBuilder.
+func (b *Builder) ListExpressions() (expressions []expr.Expr) {
 	addLevels := func(levels ...level) {
 		for _, level := range levels {
 			for _, operand := range level.operands {
-				slots.AddExpression(operand.value)
+				expressions = append(expressions, operand.value)
 			}
 		}
 	}
 	if b.search != nil {
-		slots.AddExpression(b.search.operands...)
+		expressions = append(expressions, b.search.operands...)
 	}
 	for _, term := range b.terms {
-		slots.AddExpression(term.guards...)
+		expressions = append(expressions, term.guards...)
 		addLevels(term.levels...)
 		addLevels(level{operands: term.patterns})
 		for _, bound := range term.bounds {
 			addLevels(bound.levels...)
 		}
 	}
-	return slices.Collect(slots.All())
+	return expressions
+}
+
+// GetInputSlots lists the slots that AppendSpans reads.
+func (b *Builder) GetInputSlots() []int {
+	return slices.Collect(logical.GetInputSlots(b.ListExpressions()...).All())
 }
 
 func (b *Builder) String() string {

@@ -34,18 +34,10 @@ type Scan struct {
 // NewRelation returns the relation of the complete scan.
 func (s *Scan) NewRelation() *logical.Relation {
 	step := &plan.Generate{Generator: s, Slots: slices.Clone(s.Slots)}
-	relation := &logical.Relation{Generate: step, Arguments: []expr.Expr{s.Rows}}
 	for _, call := range s.Calls {
 		step.Slots = append(step.Slots, call.Slot)
-		for _, argument := range call.volatileArguments {
-			if argument != nil {
-				// The optimizer must see the functions, but the fields are no slots.
-				withoutFields := replaceColumns(argument, func(column *expr.Column) expr.Expr { return expr.NewConstant(types.Null, column.Type()) })
-				relation.Arguments = append(relation.Arguments, withoutFields)
-			}
-		}
 	}
-	return relation
+	return &logical.Relation{Generate: step, Arguments: s.ListExpressions()}
 }
 
 // Start implements plan.Generator, for rows that are not stored.
@@ -84,8 +76,18 @@ func (s *Scan) StartWithReader(ctx *expr.Context, input []types.Datum, reader pl
 	}, nil
 }
 
-// GetInputSlots implements plan.Generator.
-func (s *Scan) GetInputSlots() []int { return slices.Collect(logical.GetInputSlots(s.Rows).All()) }
+// ListExpressions implements plan.Generator. The fields that an argument reads are no slots, so they appear as NULL.
+func (s *Scan) ListExpressions() []expr.Expr {
+	expressions := []expr.Expr{s.Rows}
+	for _, call := range s.Calls {
+		for _, argument := range call.volatileArguments {
+			if argument != nil {
+				expressions = append(expressions, replaceColumns(argument, func(column *expr.Column) expr.Expr { return expr.NewConstant(types.Null, column.Type()) }))
+			}
+		}
+	}
+	return expressions
+}
 
 func (s *Scan) String() string {
 	parts := []string{"rows of " + s.Rows.String()}

@@ -17,3 +17,9 @@ FETCH ALL numbers
 DECLARE shared_numbers CURSOR WITH HOLD FOR WITH taken AS (SELECT nextval('cursor_numbers') FROM generate_series(1, 3)) TABLE taken UNION ALL TABLE taken
 SELECT nextval('cursor_numbers')
 FETCH ALL shared_numbers
+DECLARE series CURSOR WITH HOLD FOR SELECT * FROM generate_series(nextval('cursor_numbers'), 11)
+SELECT nextval('cursor_numbers')
+FETCH ALL series
+DECLARE shifted CURSOR WITH HOLD FOR SELECT lag(nextval('cursor_numbers')) OVER () FROM generate_series(1, 3)
+SELECT nextval('cursor_numbers')
+FETCH ALL shifted
