@@ -151,9 +151,8 @@ func (t *Template) AppendProgram(program []byte, ctx *expr.Context) ([]byte, err
 			return nil, err
 		}
 		if len(value.Bytes()) >= expr.MinCountedBytes {
-			// Each request in flight has a copy of the program.
-			const copyCount = 4
-			ctx.Hold(copyCount * len(value.Bytes()))
+			// The caller pays for further copies.
+			ctx.Hold(len(value.Bytes()))
 			if err := ctx.Reserve(0); err != nil {
 				return nil, err
 			}

@@ -14,6 +14,7 @@ var errSpeculationRefused = errors.New("no spare memory for a speculative task")
 // stageMemory is the memory of all operators of one stage.
 type stageMemory struct {
 	budget     *budget
+	purpose    memoryPurpose
 	isLookup   bool
 	totalBytes int
 	peakBytes  int
@@ -130,6 +131,9 @@ func (a *account) reserve(ctx context.Context, byteCount int) error {
 // add takes bytes for which the stage has the capacity.
 func (a *account) add(byteCount int) {
 	a.release(-byteCount)
+	if a.purpose != memoryForReplies {
+		a.budget.taskBufferBytes += byteCount
+	}
 	a.peakBytes = max(a.peakBytes, a.totalBytes)
 	a.budget.peakBytes = max(a.budget.peakBytes, a.budget.usedBytes)
 }

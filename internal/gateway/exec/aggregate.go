@@ -243,4 +243,7 @@ func (a *aggregator) reset() {
 	a.overflow.close()
 }
 
-func (a *aggregator) close() { clear(a.parts[:cap(a.parts)]) }
+func (a *aggregator) close() {
+	clear(a.parts[:cap(a.parts)])
+	a.key.close()
+}

@@ -37,6 +37,11 @@ type budget struct {
 	unbufferedBytes int
 	// workingBytes is the limit less what admission has reserved, and bufferedBytes what those stages use.
 	workingBytes, bufferedBytes int
+	// idleBytes is the size of the values in idleHolders.
+	idleBytes   int
+	idleHolders []idleHolder
+	// taskBufferBytes sums what the operators of the running task have reserved, apart from reads.
+	taskBufferBytes int
 	// flowBytes sums that of the stages.
 	flowBytes int
 
@@ -58,8 +63,8 @@ func (b *budget) refuseSpeculation() error {
 	return errSpeculationRefused
 }
 
-func (b *budget) addStage(isLookup bool) *stageMemory {
-	result := &stageMemory{budget: b, isLookup: isLookup}
+func (b *budget) addStage(purpose memoryPurpose) *stageMemory {
+	result := &stageMemory{budget: b, purpose: purpose, isLookup: purpose != memoryForRows}
 	result.shareBytes = b.getShareBytes(result)
 	b.stages = append(b.stages, result)
 	if b.pool != nil {
@@ -86,12 +91,13 @@ func (b *budget) admit(ctx context.Context, pool *MemoryPool, limitBytes, output
 	b.unbufferedBytes, b.flowBytes = limitBytes-outputBytes, 0
 	b.waitsForClient = false
 	for _, m := range b.stages {
-		*m = stageMemory{budget: b, isLookup: m.isLookup, shareBytes: b.getShareBytes(m)}
+		*m = stageMemory{budget: b, purpose: m.purpose, isLookup: m.isLookup, shareBytes: b.getShareBytes(m)}
 	}
 	for _, m := range b.stages[:b.admittedCount] {
 		m.countCapacity(m.shareBytes)
 	}
 	b.workingBytes, b.bufferedBytes = limitBytes-b.capacityBytes, 0
+	b.dropIdleValues(b.getMaxIdleBytes())
 	b.updateReadAhead()
 	return pool.reserveMore(ctx, b.getPriority(0), b.capacityBytes, 0)
 }
@@ -108,6 +114,7 @@ func (b *budget) getPriority(byteCount int) Priority {
 func (b *budget) close() {
 	b.pool.Release(b.capacityBytes)
 	b.capacityBytes = 0
+	b.dropIdleValues(maxPooledIdleBytes)
 }
 
 // releaseUnusedCapacity returns to the pool what the stages hold beyond their usage and their shares.
@@ -118,6 +125,7 @@ func (b *budget) releaseUnusedCapacity() {
 			b.pool.Release(unusedBytes)
 		}
 	}
+	b.dropIdleValues(b.getMaxIdleBytes())
 }
 
 func newBudgetError(neededBytes, limitBytes int) error {

@@ -41,8 +41,7 @@ func (q *Query) buildOperator(p *pipeline, input operator, s *stage) operator {
 	if s.hasTasks {
 		return &concurrentExpand{
 			stageLayout: &s.stageLayout, input: bufferedInput{operator: input}, query: q, account: q.newAccount(s, memoryForTasks),
-			outputSlots: s.outputSlots, inputs: rowBuffer{slots: s.liveSlots}, expansionBytes: plan.CountSteps([]plan.Step{s.step}) * operatorBytes,
-			newExpansion: func() expansion { return q.buildExpansion(s) }, idleExpansions: []expansion{q.buildExpansion(s)},
+			outputSlots: s.outputSlots, inputs: rowBuffer{slots: s.liveSlots}, taskOperators: q.getTaskOperators(s),
 		}
 	}
 	switch step := s.step.(type) {

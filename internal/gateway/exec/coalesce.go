@@ -27,8 +27,6 @@ var keyEndSuffix = encoding.AppendKeyEnd(nil)
 type coalescing struct {
 	// After failureCount spans that settled few positions, skipCount pages are not coalesced.
 	failureCount, skipCount int
-	// entries has the data of each key number of the page that is being settled, or nil.
-	entries [][]byte
 }
 
 // splitKeyNumber returns the last 8 bytes of key as a number, and the bytes before them.
@@ -112,9 +110,9 @@ func (f *fetcher) tryCoalesce(p *page, sizer *pageSizer) bool {
 	return true
 }
 
-// indexEntries fills f.coalescing.entries with the value of each point in data, or the entries of each prefix.
+// indexEntries fills f.query.coalescedEntries with the value of each point in data, or the entries of each prefix.
 func (f *fetcher) indexEntries(p *page, keyLength int, data []byte) {
-	entries := f.coalescing.entries
+	entries := f.query.coalescedEntries
 	for len(data) > 0 {
 		key, value, rest := readwire.NextEntry(data)
 		if len(key) == keyLength || len(key) > keyLength && p.spanCount > 0 {
@@ -136,10 +134,10 @@ func (f *fetcher) indexEntries(p *page, keyLength int, data []byte) {
 
 // settleCoalescedPage is settlePage for one span. The positions that it did not finish are requested again, one by one.
 func (f *fetcher) settleCoalescedPage(p *page) (dataBytes int, err error) {
-	c, span := &f.coalescing, &f.result
+	q, c, span := f.query, &f.coalescing, &f.result
 	p.batch.ReadResult(0, span)
-	c.entries = slices.Grow(c.entries[:0], maxKeysPerPosition*len(p.positions))[:maxKeysPerPosition*len(p.positions)]
-	defer clear(c.entries)
+	q.coalescedEntries = slices.Grow(q.coalescedEntries[:0], maxKeysPerPosition*len(p.positions))[:maxKeysPerPosition*len(p.positions)]
+	defer clear(q.coalescedEntries)
 	f.indexEntries(p, p.keyLength, span.Data)
 	unfinishedCount := 0
 	for _, member := range p.positions {
@@ -147,7 +145,7 @@ func (f *fetcher) settleCoalescedPage(p *page) (dataBytes int, err error) {
 			continue
 		}
 		_, number := splitKeyNumber(member.start)
-		data := c.entries[number-p.firstKeyNumber]
+		data := q.coalescedEntries[number-p.firstKeyNumber]
 		result := kv.Result{Data: data, Found: data != nil}
 		if span.Status != kv.Complete && !f.isBeforeResumeKey(member, span.ResumeKey) {
 			result = kv.Result{Status: kv.Resume}

@@ -127,4 +127,6 @@ func (c *collect) close() {
 	c.discardRun()
 	c.collector.close()
 	clear(c.heldRow.values)
+	c.runs.key.close()
+	c.runs.current = resetSlice(c.runs.current)
 }

@@ -4,16 +4,16 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"ordex.invalid/ordex.git/internal/gateway/plan"
 )
 
 const (
 	maxTaskCount = 1024
 	// After tasksPerBatch tasks their requests are sent, so that the stores work while the others run.
 	tasksPerBatch = 128
-	// maxRetainedTaskCount bounds the tasks and expansions that an idle, reusable query keeps.
-	maxRetainedTaskCount = 64
-	// maxRetainedTaskPositions bounds the buffer that a lookup keeps between two tasks.
-	maxRetainedTaskPositions = 32
+	// maxRetainedTaskCount bounds the tasks that a closed concurrentExpand keeps, and maxRetainedTaskBytes the buffers of each.
+	maxRetainedTaskCount, maxRetainedTaskBytes = 128, 512
 	// taskBytes is the size of a task, and operatorBytes that of an operator with its empty buffers.
 	taskBytes, operatorBytes = 160, 512
 )
@@ -28,9 +28,32 @@ type task struct {
 	rows                    rowBuffer
 	heldBytes, emittedCount int
 	err                     error
+	// bufferBytes sums what the operators of expansion have reserved, apart from reads.
+	bufferBytes int
 	// roundTripCount replaces that of the query while the task runs, since it waits for no other task's replies.
 	roundTripCount int
 }
+
+// taskOperators supplies the expansions of all tasks of one stage.
+type taskOperators struct {
+	stage *stage
+	// expansionBytes is the size of a new expansion.
+	expansionBytes int
+	idleExpansions *idleList[expansion]
+}
+
+func (*taskOperators) close() {}
+
+func (q *Query) getTaskOperators(s *stage) *taskOperators {
+	return getStageState(q, taskOperatorsKey{s}, func() *taskOperators {
+		result := &taskOperators{stage: s, expansionBytes: plan.CountSteps([]plan.Step{s.step}) * operatorBytes, idleExpansions: newIdleList[expansion](&q.budget)}
+		// Admission needs the accounts of the operators.
+		result.idleExpansions.entries = []idleEntry[expansion]{{value: q.buildExpansion(s)}}
+		return result
+	})
+}
+
+type taskOperatorsKey struct{ stage *stage }
 
 // concurrentExpand runs an expansion on many input rows at once, and emits their rows in input order.
 //
@@ -45,11 +68,8 @@ type concurrentExpand struct {
 	query       *Query
 	account     *account
 	outputSlots []int
-	// newExpansion builds operators of expansionBytes.
-	newExpansion   func() expansion
-	expansionBytes int
-	idleExpansions []expansion
-	demand         demand
+	*taskOperators
+	demand demand
 
 	// inputs has the row of each task.
 	inputs    rowBuffer
@@ -90,6 +110,10 @@ func (c *concurrentExpand) advance(isRequired bool) (event, error) {
 		head := &c.tasks[c.headIndex]
 		c.inputs.restoreRow(c.headIndex, c.query.row)
 		switch {
+		case head.event == eventQueryEnd:
+			// The stage may stay open for as long as its query runs.
+			c.close()
+			return eventQueryEnd, nil
 		case head.event != eventRow:
 			c.headIndex++
 			return head.event, nil
@@ -169,7 +193,8 @@ func (c *concurrentExpand) pullTask(t *task, isRequired bool) bool {
 	wasConcurrent := q.isConcurrent
 	q.isConcurrent = wasConcurrent || c.rowTaskCount > 1
 	e, err := eventPending, q.countWork()
-	outerRoundTripCount := q.roundTripCount
+	outerRoundTripCount, outerBufferBytes := q.roundTripCount, q.budget.taskBufferBytes
+	q.budget.taskBufferBytes = t.bufferBytes
 	if t.expansion != nil {
 		q.roundTripCount = t.roundTripCount
 	} else if err == nil {
@@ -178,6 +203,7 @@ func (c *concurrentExpand) pullTask(t *task, isRequired bool) bool {
 	if err == nil {
 		e, err = t.expansion.next(isRequired)
 	}
+	t.bufferBytes, q.budget.taskBufferBytes = q.budget.taskBufferBytes, outerBufferBytes
 	if err != nil || e == eventQueryEnd {
 		c.stopTask(t)
 		t.isFinished, t.err = true, err
@@ -189,10 +215,8 @@ func (c *concurrentExpand) pullTask(t *task, isRequired bool) bool {
 }
 
 func (c *concurrentExpand) startTask(t *task) error {
-	if last := len(c.idleExpansions) - 1; last >= 0 {
-		t.expansion, c.idleExpansions = c.idleExpansions[last], c.idleExpansions[:last]
-	} else {
-		t.expansion = c.newExpansion()
+	if t.expansion = c.idleExpansions.take(); t.expansion == nil {
+		t.expansion = c.query.buildExpansion(c.stage)
 	}
 	t.expansion.open(c.demand)
 	return t.expansion.start()
@@ -202,7 +226,10 @@ func (c *concurrentExpand) stopTask(t *task) {
 	if t.expansion != nil {
 		t.expansion.stop()
 		t.expansion.close()
-		c.idleExpansions = append(c.idleExpansions, t.expansion)
+		// Operators keep their buffers, but the next task pays only for expansionBytes.
+		if t.bufferBytes <= c.expansionBytes {
+			c.idleExpansions.put(t.expansion, c.expansionBytes+t.bufferBytes)
+		}
 		t.expansion = nil
 	}
 }
@@ -211,7 +238,9 @@ func (c *concurrentExpand) stopTask(t *task) {
 func (c *concurrentExpand) resetTask(t *task) {
 	c.stopTask(t)
 	c.account.release(t.heldBytes)
-	t.rows.close()
+	if t.rows.close(); cap(t.rows.datums)*datumBytes+cap(t.rows.block) > maxRetainedTaskBytes {
+		t.rows = rowBuffer{slots: t.rows.slots}
+	}
 	*t = task{event: t.event, rows: t.rows}
 }
 
@@ -301,10 +330,7 @@ func (c *concurrentExpand) close() {
 	c.clearTasks()
 	c.inputs.close()
 	c.input.err = nil
-	if cap(c.tasks) > 2*maxRetainedTaskCount {
+	if cap(c.tasks) > maxRetainedTaskCount {
 		c.tasks = nil
-	}
-	if len(c.idleExpansions) > maxRetainedTaskCount {
-		c.idleExpansions = slices.Clone(c.idleExpansions[:maxRetainedTaskCount])
 	}
 }

@@ -12,6 +12,9 @@ type continuations struct {
 
 func (f *fetcher) newContinuations(sizer *pageSizer, maxCount int) continuations {
 	maxKeyCount := f.query.meter.getAllowance(false)
+	if maxCount = min(maxCount, f.maxRequestPositions); !f.mayCopyProgram() {
+		maxCount = 0
+	}
 	return continuations{fetcher: f, sizer: sizer, page: f.newPage(), maxCount: min(maxCount, maxKeyCount/minSpanKeyLimit), maxKeyCount: maxKeyCount}
 }
 
@@ -54,7 +57,7 @@ func (c *continuations) add(member *position) bool {
 
 func (c *continuations) start() error {
 	if len(c.page.positions) == 0 {
-		c.fetcher.freePages.put(c.page)
+		c.fetcher.recyclePage(c.page)
 		return nil
 	}
 	return c.fetcher.startPage(c.page, c.sizer, c.maxKeyCount)

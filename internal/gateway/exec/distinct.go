@@ -77,4 +77,4 @@ func (d *distinct) reset() {
 	d.overflow.close()
 }
 
-func (d *distinct) close() {}
+func (d *distinct) close() { d.key.close() }

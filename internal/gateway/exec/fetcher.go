@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"math"
+
 	"github.com/jackc/pgerrcode"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
@@ -24,9 +26,7 @@ type fetcher struct {
 	step      *plan.Lookup
 	estimates *lookupEstimates
 	account   *account
-	program   []byte
-	// hasProgram reports whether program is bound to this execution's parameters.
-	hasProgram bool
+	boundProgram
 	replyBytes int
 	// examinedKeyCount counts the keys of this execution.
 	examinedKeyCount int
@@ -35,8 +35,9 @@ type fetcher struct {
 	coalescing                   coalescing
 	// sharedBatch is collecting the pages of concurrent tasks, or is nil.
 	sharedBatch *batch
-	freePages   freeList[page]
-	freeBatches freeList[batch]
+	freeChunks  *idleList[*chunk]
+	freePages   *idleList[*page]
+	freeBatches *idleList[*batch]
 	// lastPositions maps the hash of a point to the index in its page of the last position that had it.
 	lastPositions *[2 * maxChunkPositions]uint16
 	// result is the one that settlePage is applying.
@@ -46,7 +47,7 @@ type fetcher struct {
 }
 
 func (f *fetcher) beginExecution() {
-	f.hasProgram = false
+	f.boundProgram = boundProgram{program: f.program[:0], maxRequestPositions: math.MaxInt}
 	f.examinedKeyCount = 0
 	f.replyBytes = int(f.estimates.replyBytes.Load())
 }
@@ -56,11 +57,6 @@ func (f *fetcher) endExecution() {
 	// Small changes are not published, so that concurrent queries rarely write the shared cache line.
 	if published := int(f.estimates.replyBytes.Load()); 4*max(f.replyBytes-published, published-f.replyBytes) > published {
 		f.estimates.replyBytes.Store(int64(f.replyBytes))
-	}
-	f.freeBatches.truncate(2)
-	f.freePages.truncate(2)
-	for _, p := range f.freePages {
-		p.positions, p.itemIndexes = resetSlice(p.positions), resetSlice(p.itemIndexes)
 	}
 	f.program = resetSlice(f.program)
 	f.coalescing, f.result = coalescing{}, kv.Result{}
@@ -78,14 +74,6 @@ func (f *fetcher) countUsage() {
 		usage.Add(step.IndexID, usage.Scans, 1)
 		usage.Add(step.IndexID, usage.ScannedKeys, f.examinedKeyCount)
 	}
-}
-
-func (f *fetcher) bindProgram() (err error) {
-	if pushdown := f.step.Pushdown; !f.hasProgram && pushdown != nil {
-		f.program, err = pushdown.AppendProgram(f.program[:0], f.query.context)
-		f.hasProgram = err == nil
-	}
-	return err
 }
 
 // getPageBytes returns the byte cap for positionCount positions of about replyBytes each. The cap is
@@ -106,15 +94,25 @@ func (f *fetcher) getPageBytes(positionCount, replyBytes int) int {
 func (f *fetcher) request(positions []position, maxCount int, sizer *pageSizer, isRequired bool) (bool, error) {
 	maxKeyCount := min(f.query.meter.getAllowance(isRequired), f.query.meter.getRequestKeyLimit())
 	isRequired = isRequired && !f.query.budget.isSpeculative
+	if !isRequired && !f.mayCopyProgram() {
+		return false, nil
+	}
 	p := f.newPage()
-	p.selectPositions(positions, maxCount, maxKeyCount)
+	p.selectPositions(positions, min(maxCount, f.maxRequestPositions), maxKeyCount)
 	f.fitPage(p, min(f.replyBytes, sizer.spanByteLimit), isRequired)
 	if len(p.positions) == 1 {
 		p.capBytes = f.getSinglePageBytes(p, sizer, isRequired)
 	}
 	if len(p.positions) == 0 || !isRequired && !f.account.hasCapacity(p.keyBytes+p.capBytes) {
-		f.freePages.put(p)
+		f.recyclePage(p)
 		return false, nil
+	}
+	if err := f.bindProgram(); err != nil {
+		return true, err
+	}
+	if len(p.positions) > f.maxRequestPositions {
+		f.recyclePage(p)
+		return f.request(positions, maxCount, sizer, isRequired)
 	}
 	return true, f.startPage(p, sizer, maxKeyCount)
 }
@@ -196,6 +194,8 @@ func (f *fetcher) poll(requested *position) (done bool, err error) {
 	}
 	p.referenceCount++
 	dataBytes, err := f.settlePage(p)
+	// It would keep the reply allocated.
+	f.result = kv.Result{}
 	if err == nil {
 		f.recordCompletion(p, dataBytes)
 	}
@@ -256,6 +256,7 @@ func (f *fetcher) recordCompletion(p *page, dataBytes int) {
 	// One page may have used the cap of another, so only their sum is known to be unused.
 	b.unusedBytes += p.capBytes - dataBytes
 	b.unsettledPageCount--
+	f.releaseRequestCopies(b)
 	if b.unsettledPageCount == 0 && b.unusedBytes > 0 {
 		f.account.release(b.unusedBytes)
 		b.reservedBytes -= b.unusedBytes

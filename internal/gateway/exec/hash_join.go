@@ -184,6 +184,7 @@ func (h *hashJoinExpansion) stop() {}
 
 func (h *hashJoinExpansion) close() {
 	h.cursor.Close()
+	h.probeKey.close()
 	h.table.removeUser()
 }
 

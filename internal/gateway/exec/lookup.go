@@ -96,6 +96,10 @@ func (l *lookup) advanceToNextPage(isRequired bool) (event, error) {
 		case head.state == positionGroupEnd:
 			first.headIndex++
 			first.rows.restoreRow(int(head.rowIndex), l.query.row)
+			if head.groupEnd == eventQueryEnd {
+				// The slots still refer to the chunk's values, so its buffers are not recycled.
+				l.window.dropLastChunk()
+			}
 			return head.groupEnd, nil
 		case head.state == positionUnrequested:
 			hasProgress, err = l.requestHead(head, isRequired)
@@ -266,6 +270,7 @@ func (l *lookup) extendWindow() bool {
 // were any. Only the first pull can be required: with one position the lookup has work of its own.
 func (l *lookup) addChunk(isRequired bool) bool {
 	c, maxPositionCount := l.window.newChunk(), l.sizer.getPositionLimit()
+	keyCapacity := cap(c.spans.Keys)
 	for !l.input.isEnded && len(c.positions) < maxPositionCount && (len(c.positions) == 0 || l.mayExtendChunk(c)) {
 		e, err := l.input.next(isRequired && len(c.positions) == 0)
 		if err == nil && e == eventPending {
@@ -286,6 +291,7 @@ func (l *lookup) addChunk(isRequired bool) bool {
 		l.window.freeChunk(c)
 		return false
 	}
+	c.trimBuffers(keyCapacity)
 	l.adoptPrefetchedReads(c)
 	l.window.chunks = append(l.window.chunks, c)
 	return true
@@ -334,11 +340,11 @@ func (l *lookup) close() {
 	l.extent.releaseProbes()
 	l.extent, l.emittedRowCount = nil, 0
 	l.stride = keyStride{}
-	roundTrip, maxRetainedCount := l.query.longestWait, maxRetainedElements
+	roundTrip := l.query.longestWait
 	if l.sizer.isConcurrent {
-		roundTrip, maxRetainedCount = sharedRoundTripTime, maxRetainedTaskPositions
+		roundTrip = sharedRoundTripTime
 	}
-	l.window.close(maxRetainedCount)
+	l.window.close()
 	if l.sizer.firstRowLimit > 0 {
 		l.estimates.learnDemand(&l.sizer, roundTrip)
 	}

@@ -205,12 +205,9 @@ func (m *mergeExpansion) stop() {
 	clear(m.extents[:])
 	m.spanAccount.release(m.spanBytes)
 	m.spanBytes = 0
-	if cap(m.spans.List) > maxRetainedElements {
-		m.spans = plan.Spans{}
-	}
-	m.spans.Reset()
+	m.spans = plan.Spans{Keys: resetSlice(m.spans.Keys), List: resetSlice(m.spans.List)}
 	m.positions, m.cursors = resetSlice(m.positions), resetSlice(m.cursors)
-	m.order, m.starved = m.order[:0], m.starved[:0]
+	m.order, m.starved, m.scratch = resetSlice(m.order), resetSlice(m.starved), resetSlice(m.scratch)
 	m.hasEmitted = false
 }
 

@@ -47,7 +47,6 @@ type chunkPacker struct {
 	unpackingBytes int
 	// isDisabled is set once memory was short, since a packed chunk is requested again only when it is the first.
 	isDisabled bool
-	buffer     []byte
 }
 
 // mayPack also holds for the small chunks of Options.MaxBatchRows, so that tests with few rows pack them.
@@ -93,15 +92,15 @@ func (w *window) packLastChunk(minPositionCount int) {
 	if p == nil {
 		return
 	}
-	w.packer.buffer = appendPackedChunk(w.packer.buffer[:0], c)
-	keptBytes := len(w.packer.buffer) + getBatchBytes(p)
+	w.query.packingBuffer = appendPackedChunk(w.query.packingBuffer[:0], c)
+	keptBytes := len(w.query.packingBuffer) + getBatchBytes(p)
 	missingBytes := max(len(c.positions)*unpackedPositionBytes+len(c.rows.datums)*datumBytes-w.packer.unpackingBytes, 0)
 	if !w.account.tryGrow(keptBytes + missingBytes - c.reservedBytes) {
 		return
 	}
 	w.chunks[len(w.chunks)-1] = &chunk{
 		reservedBytes: keptBytes,
-		packed:        &packedChunk{data: bytes.Clone(w.packer.buffer), rowCount: c.rows.rowCount, positionCount: len(c.positions), page: p},
+		packed:        &packedChunk{data: bytes.Clone(w.query.packingBuffer), rowCount: c.rows.rowCount, positionCount: len(c.positions), page: p},
 	}
 	p.positions = nil
 	w.recycleChunk(c)

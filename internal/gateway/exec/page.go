@@ -2,8 +2,7 @@ package exec
 
 import (
 	"bytes"
-	"cmp"
-	"slices"
+	"unsafe"
 
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 )
@@ -13,6 +12,8 @@ const (
 	minSharingPositions = 96
 	// maxBusyWaitShare is the share of its time that a query may wait while its goroutine limits its speed.
 	maxBusyWaitShare = 0.3
+	// pagePositionBytes covers an element of page.positions and of page.itemIndexes.
+	pagePositionBytes = 12
 	// bulkThresholdBytes is the amount of reply data after which a query's reads count as bulk traffic.
 	bulkThresholdBytes = 2 << 20
 	// bulkThresholdKeyCount is the same for the keys of one lookup.
@@ -51,6 +52,8 @@ type batch struct {
 	options                             kv.ReadOptions
 	isStarted                           bool
 	pageCount, itemCount, reservedBytes int
+	// programCopyBytes is its part of fetcher.programCopyBytes.
+	programCopyBytes int
 	// expectedKeyCount counts the points and the row limits of the spans.
 	expectedKeyCount int
 	// unusedBytes sums the caps of the settled pages less their replies.
@@ -59,32 +62,14 @@ type batch struct {
 	pendingPassNumber int
 }
 
-// freeList keeps values for reuse.
-type freeList[Value any] []*Value
+func (f *fetcher) newPage() *page { return takeOrAllocate(f.freePages) }
 
-func (l *freeList[Value]) take() *Value {
-	last := len(*l) - 1
-	if last < 0 {
-		return new(Value)
-	}
-	value := (*l)[last]
-	*l = (*l)[:last]
-	return value
-}
-
-func (l *freeList[Value]) put(value *Value) { *l = append(*l, value) }
-
-// truncate drops all but maxCount values.
-func (l *freeList[Value]) truncate(maxCount int) {
-	if len(*l) > maxCount {
-		*l = slices.Clone((*l)[:maxCount])
-	}
-}
-
-func (f *fetcher) newPage() *page {
-	p := f.freePages.take()
+// recyclePage clears the positions, which would keep their chunks allocated.
+func (f *fetcher) recyclePage(p *page) {
+	clear(p.positions[:cap(p.positions)])
+	p.positions, p.itemIndexes = trimSlice(p.positions), trimSlice(p.itemIndexes)
 	p.clearPositions()
-	return p
+	f.freePages.put(p, int(unsafe.Sizeof(*p))+pagePositionBytes*cap(p.positions))
 }
 
 func (p *page) clearPositions() {
@@ -103,14 +88,20 @@ func (p *page) addPosition(member *position) {
 // startPage reserves the memory of p and requests it. Under a meter, it examines at most maxKeyCount keys.
 func (f *fetcher) startPage(p *page, sizer *pageSizer, maxKeyCount int) error {
 	q := f.query
-	if err := cmp.Or(q.checkCanceled(), f.bindProgram()); err != nil {
+	if err := q.checkCanceled(); err != nil {
 		return err
 	}
 	if err := f.account.reserve(q.ctx, p.keyBytes+p.capBytes); err != nil {
 		return err
 	}
 	isShared := q.isConcurrent && (q.budget.isSpeculative || p.positions[0].stallCount < maxStallCount)
+	copyBytes, err := f.reserveProgramCopies(len(p.positions), isShared)
+	if err != nil {
+		f.account.release(p.keyBytes + p.capBytes)
+		return err
+	}
 	b := f.getBatch(len(p.positions), isShared)
+	b.programCopyBytes += copyBytes
 	b.pageCount++
 	b.expectedKeyCount += len(p.positions) - p.spanCount
 	b.unsettledPageCount++
@@ -135,7 +126,7 @@ func (f *fetcher) startPage(p *page, sizer *pageSizer, maxKeyCount int) error {
 	if isShared || !f.tryCoalesce(p, sizer) {
 		f.addItems(p, sizer)
 	}
-	if isShared && b.expectedKeyCount < maxChunkPositions {
+	if isShared && b.expectedKeyCount < maxChunkPositions && b.itemCount < f.maxRequestPositions {
 		return nil
 	}
 	if isShared {
@@ -150,7 +141,7 @@ func (f *fetcher) getBatch(itemCount int, isShared bool) *batch {
 	if isShared && f.sharedBatch != nil {
 		return f.sharedBatch
 	}
-	q, b := f.query, f.freeBatches.take()
+	q, b := f.query, takeOrAllocate(f.freeBatches)
 	*b = batch{
 		readBatch: q.storage.newBatch(itemCount), fetcher: f,
 		options: kv.ReadOptions{Reverse: f.step.Reverse, Program: f.program, Bulk: q.receivedBytes > bulkThresholdBytes || f.examinedKeyCount > bulkThresholdKeyCount},
@@ -226,8 +217,7 @@ func (f *fetcher) freePage(p *page) {
 		// A page that was skipped will never tell its keys.
 		p.meter.charge(-p.reservedKeyCount, -p.reservedKeyCount)
 	}
-	p.batch, p.isInFlight = nil, false
-	f.freePages.put(p)
+	f.recyclePage(p)
 	b.pageCount--
 	if b.pageCount > 0 {
 		return
@@ -242,10 +232,11 @@ func (f *fetcher) freePage(p *page) {
 	}
 	f.recordBatch(stats)
 	b.Release()
-	b.readBatch = nil
+	f.releaseProgramCopies(b)
 	f.account.release(b.reservedBytes)
 	f.account.recordFlow(b.options.MaxBytes)
-	f.freeBatches.put(b)
+	*b = batch{}
+	f.freeBatches.put(b, int(unsafe.Sizeof(*b)))
 }
 
 func (f *fetcher) recordBatch(stats kv.Stats) {

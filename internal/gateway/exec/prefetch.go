@@ -110,13 +110,13 @@ func (l *lookup) addPrefetchedPositions() {
 		l.prefetched.chunk = l.window.newChunk()
 	}
 	s := l.prefetched.chunk
-	positionCount, keyBytes := len(s.positions), len(s.spans.Keys)
 	// An error is left for the row's own turn, which may never come.
-	err := l.window.appendPositions(s, 0)
-	byteCount := len(s.spans.Keys) - keyBytes + (len(s.positions)-positionCount)*positionOverheadBytes
-	if err != nil || len(s.positions) > l.sizer.getPositionLimit() || !l.account.hasCapacity(byteCount) || l.window.reserveForChunk(s, byteCount) != nil {
-		s.positions, l.prefetched.isClosed = s.positions[:positionCount], true
+	byteCount, err := l.window.appendSpans(s)
+	if err != nil || len(s.spans.List) > l.sizer.getPositionLimit() || !l.account.hasCapacity(byteCount) || l.window.reserveForChunk(s, byteCount) != nil {
+		l.prefetched.isClosed = true
+		return
 	}
+	s.appendPositions(len(s.positions), 0)
 }
 
 // startPrefetches starts the prefetched reads, once the source has taken a row.

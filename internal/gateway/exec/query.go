@@ -71,6 +71,11 @@ type Query struct {
 	fetchers    []*fetcher
 	states      []stageState
 
+	// coalescedEntries has the data of each key number of the page that is being settled, or nil.
+	coalescedEntries [][]byte
+	// packingBuffer receives the chunk that is being packed.
+	packingBuffer []byte
+
 	// isConcurrent is set while one of several tasks runs. hasSharedBatch reports that such a task has
 	// requested a page that is not sent yet.
 	isConcurrent, hasSharedBatch bool
@@ -325,4 +330,5 @@ func (q *Query) closeOperators() {
 	for _, f := range q.fetchers {
 		f.endExecution()
 	}
+	q.coalescedEntries, q.packingBuffer, q.awaitedPage = nil, nil, nil
 }

@@ -24,6 +24,8 @@ func (k *rowKey) encode(row []types.Datum) []byte {
 	return k.buffer
 }
 
+func (k *rowKey) close() { k.buffer = resetSlice(k.buffer) }
+
 // appendPackedSlots appends the values of slots. Unlike a rowKey, the bytes tell 1.0 from 1.00.
 func appendPackedSlots(key []byte, row []types.Datum, slots []int) []byte {
 	for _, slot := range slots {

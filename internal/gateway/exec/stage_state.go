@@ -35,7 +35,7 @@ type memoryKey struct {
 func (q *Query) newAccount(s *stage, purpose memoryPurpose) *account {
 	memory, isFound := q.statesByKey[memoryKey{s, purpose}].(*stageMemory)
 	if !isFound {
-		memory = q.budget.addStage(purpose != memoryForRows)
+		memory = q.budget.addStage(purpose)
 		q.statesByKey[memoryKey{s, purpose}] = memory
 		if profile := q.getProfile(s); profile != nil {
 			profile.memories = append(profile.memories, memory)
@@ -48,6 +48,7 @@ func (q *Query) getFetcher(s *stage) *fetcher {
 	f, isFound := q.statesByKey[s].(*fetcher)
 	if !isFound {
 		f = &fetcher{query: q, step: s.step.(*plan.Lookup), estimates: &s.estimates, account: q.newAccount(s, memoryForReplies), profile: q.getProfile(s)}
+		f.freeChunks, f.freePages, f.freeBatches = newIdleList[*chunk](&q.budget), newIdleList[*page](&q.budget), newIdleList[*batch](&q.budget)
 		f.beginExecution()
 		q.statesByKey[s] = f
 		q.fetchers = append(q.fetchers, f)

@@ -2,6 +2,7 @@ package exec
 
 import (
 	"slices"
+	"unsafe"
 
 	"ordex.invalid/ordex.git/internal/gateway/plan"
 )
@@ -40,9 +41,8 @@ type chunk struct {
 type window struct {
 	*stageLayout
 	*fetcher
-	chunks     []*chunk
-	freeChunks freeList[chunk]
-	packer     chunkPacker
+	chunks []*chunk
+	packer chunkPacker
 	// positionCount counts the points and spans of all input rows so far.
 	positionCount int
 	// lastRowBytes is the size of the last input event's row.
@@ -54,7 +54,7 @@ func (w *window) getPositionsFromHead() []position {
 }
 
 func (w *window) newChunk() *chunk {
-	c := w.freeChunks.take()
+	c := takeOrAllocate(w.freeChunks)
 	c.rows.slots = w.liveSlots
 	return c
 }
@@ -62,49 +62,72 @@ func (w *window) newChunk() *chunk {
 // appendEvent appends the positions of an input event, which is in the shared row.
 func (w *window) appendEvent(c *chunk, e event) error {
 	row, rowIndex := w.query.row, int32(c.rows.rowCount)
-	positionCount, keyBytes := len(c.positions), len(c.spans.Keys)
+	spanCount, byteCount := len(c.spans.List), positionOverheadBytes
 	if e == eventRow {
-		if err := w.appendPositions(c, rowIndex); err != nil || len(c.positions) == positionCount {
+		var err error
+		if byteCount, err = w.appendSpans(c); err != nil || byteCount == 0 {
 			return err
 		}
-		w.positionCount += len(c.positions) - positionCount
 	} else {
 		w.clearGroupSlots(row, e)
-		c.positions = append(c.positions, position{state: positionGroupEnd, groupEnd: e, rowIndex: rowIndex})
 	}
 	w.lastRowBytes = c.rows.appendRow(row)
-	byteCount := w.lastRowBytes + len(c.spans.Keys) - keyBytes + (len(c.positions)-positionCount)*positionOverheadBytes
-	err := w.reserveForChunk(c, byteCount)
-	if err != nil {
-		c.positions = c.positions[:positionCount]
-	}
-	return err
-}
-
-// appendPositions appends a position for each span of the shared row.
-func (w *window) appendPositions(c *chunk, rowIndex int32) error {
-	spanCount, keyBytes := len(c.spans.List), len(c.spans.Keys)
-	if err := w.step.Spans.AppendSpans(w.query.context, w.query.row, &c.spans); err != nil {
+	if err := w.reserveForChunk(c, byteCount+w.lastRowBytes); err != nil {
 		return err
 	}
-	if len(c.spans.List) == spanCount {
-		c.spans.Keys = c.spans.Keys[:keyBytes]
+	if e == eventRow {
+		w.positionCount += len(c.spans.List) - spanCount
+		c.appendPositions(spanCount, rowIndex)
+	} else {
+		c.positions = append(c.positions, position{state: positionGroupEnd, groupEnd: e, rowIndex: rowIndex})
 	}
-	// Positions are many times the size of their spans, so a list that cannot fit is refused before they exist.
-	if neededBytes := (len(c.spans.List) - spanCount) * positionOverheadBytes; neededBytes > w.query.budget.limitBytes {
-		return newBudgetError(neededBytes, w.query.budget.limitBytes)
+	return nil
+}
+
+// appendSpans appends the spans of the shared row, and returns the bytes to reserve before they get positions, which are
+// many times their size.
+func (w *window) appendSpans(c *chunk) (byteCount int, err error) {
+	spanCount, keyBytes := len(c.spans.List), len(c.spans.Keys)
+	if err = w.step.Spans.AppendSpans(w.query.context, w.query.row, &c.spans); err != nil || len(c.spans.List) == spanCount {
+		c.spans.List, c.spans.Keys = c.spans.List[:spanCount], c.spans.Keys[:keyBytes]
 	}
 	if w.step.Reverse {
 		slices.Reverse(c.spans.List[spanCount:])
 	}
-	for _, span := range c.spans.List[spanCount:] {
+	return len(c.spans.Keys) - keyBytes + (len(c.spans.List)-spanCount)*positionOverheadBytes, err
+}
+
+// appendPositions appends a position for each span from firstSpan on.
+func (c *chunk) appendPositions(firstSpan int, rowIndex int32) {
+	c.positions = slices.Grow(c.positions, len(c.spans.List)-firstSpan)
+	for _, span := range c.spans.List[firstSpan:] {
 		// Filling the new element avoids building and copying a large temporary.
 		c.positions = append(c.positions, position{})
 		added := &c.positions[len(c.positions)-1]
 		added.start, added.end = c.spans.GetBounds(span)
 		added.rowIndex = rowIndex
 	}
-	return nil
+}
+
+// trimBuffers follows the last appendEvent. It gives up what larger contents have left in c, and the arrays that its keys have outgrown.
+func (c *chunk) trimBuffers(initialKeyCapacity int) {
+	c.positions, c.rows.datums = trimSlice(c.positions), trimSlice(c.rows.datums)
+	c.spans.List, c.spans.Keys = trimSlice(c.spans.List), trimSlice(c.spans.Keys)
+	if cap(c.spans.Keys) == initialKeyCapacity {
+		return
+	}
+	spans := c.spans.List
+	for i := range c.positions {
+		if member := &c.positions[i]; member.state != positionGroupEnd {
+			member.start, member.end = c.spans.GetBounds(spans[0])
+			spans = spans[1:]
+		}
+	}
+}
+
+func (c *chunk) getBufferBytes() int {
+	return int(unsafe.Sizeof(*c)) + cap(c.positions)*int(unsafe.Sizeof(position{})) + cap(c.spans.Keys) +
+		cap(c.spans.List)*int(unsafe.Sizeof(plan.Span{})) + cap(c.rows.datums)*datumBytes + cap(c.rows.block)
 }
 
 func (w *window) reserveForChunk(c *chunk, byteCount int) error {
@@ -126,12 +149,14 @@ func (w *window) freeChunk(c *chunk) {
 
 func (w *window) recycleChunk(c *chunk) {
 	w.account.release(c.reservedBytes)
+	c.rows.block = trimSlice(c.rows.block)
 	c.rows.reset()
 	c.spans.Reset()
+	clear(c.positions)
 	c.positions, c.reservedBytes = c.positions[:0], 0
 	c.headIndex, c.requestIndex = 0, 0
 	c.isDivided = false
-	w.freeChunks.put(c)
+	w.freeChunks.put(c, c.getBufferBytes())
 }
 
 func (w *window) removeFirstChunk() {
@@ -168,18 +193,23 @@ func (w *window) discardChunkReplies(c *chunk) {
 	c.requestIndex = 0
 }
 
-// close empties the window, and keeps buffers for at most maxRetainedCount positions.
-func (w *window) close(maxRetainedCount int) {
+func (w *window) close() {
 	w.skipToGroupEnd(-1)
+	w.releasePacker()
+	w.positionCount = 0
+}
+
+// dropLastChunk releases the memory of a lookup that has ended, which may stay open for as long as its query runs.
+func (w *window) dropLastChunk() {
+	w.releasePacker()
+	if c := w.chunks[0]; c.reservedBytes > w.account.shareBytes {
+		w.account.release(c.reservedBytes)
+		w.chunks = slices.Delete(w.chunks, 0, 1)
+	}
+}
+
+// releasePacker needs a window without packed chunks.
+func (w *window) releasePacker() {
 	w.account.release(w.packer.unpackingBytes)
 	w.packer = chunkPacker{}
-	w.positionCount = 0
-	// A page query needs one chunk, and a second for its prefetched positions.
-	w.freeChunks.truncate(2)
-	for _, c := range w.freeChunks {
-		if cap(c.positions) > maxRetainedCount {
-			w.freeChunks = nil
-		}
-		c.rows.close()
-	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
 )
 
@@ -22,7 +23,7 @@ func (b *Builder) hasFixedBucket() bool {
 // assignBuckets replaces Spans.List[firstSpan:], whose keys are in Spans.Keys[firstByte:] and have no bucket
 // header, by their parts in the buckets. The spans stay in the order of their columns, so a list of
 // values needs no merge.
-func (b *Builder) assignBuckets(spans *plan.Spans, firstSpan, firstByte int) {
+func (b *Builder) assignBuckets(ctx *expr.Context, spans *plan.Spans, firstSpan, firstByte int) error {
 	endSpan, endByte := len(spans.List), len(spans.Keys)
 	// The new keys are appended, and then moved over the old ones.
 	getOffset := func() int32 { return int32(len(spans.Keys) - (endByte - firstByte)) }
@@ -31,6 +32,10 @@ func (b *Builder) assignBuckets(spans *plan.Spans, firstSpan, firstByte int) {
 		firstBucket, endBucket := 0, b.bucketCount
 		if bucket, isFound := b.firstColumn.FindBucket(start, end, b.bucketCount); isFound {
 			firstBucket, endBucket = bucket, bucket+1
+		}
+		addedBytes := (endBucket - firstBucket) * (len(start) + len(end) + 2*encoding.BucketHeaderLength)
+		if err := reserveKeys(ctx, len(spans.Keys)-endByte+addedBytes); err != nil {
+			return err
 		}
 		span.PrefixLength = max(span.PrefixLength, encoding.IndexIDLength) + encoding.BucketHeaderLength
 		for bucket := firstBucket; bucket < endBucket; bucket++ {
@@ -46,4 +51,5 @@ func (b *Builder) assignBuckets(spans *plan.Spans, firstSpan, firstByte int) {
 	}
 	spans.Keys = append(spans.Keys[:firstByte], spans.Keys[endByte:]...)
 	spans.List = append(spans.List[:firstSpan], spans.List[endSpan:]...)
+	return nil
 }

@@ -15,7 +15,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
 
-// maxKeyBytes bounds the keys of one input row, which the executor can only count once they exist.
+// maxKeyBytes bounds the keys of one input row under any budget.
 const maxKeyBytes = 64 << 20
 
 // Builder implements plan.SpanBuilder. It is immutable, and uses the tail of Spans.Keys as scratch space.
@@ -195,13 +195,13 @@ func (b *Builder) AppendSpans(ctx *expr.Context, row []types.Datum, spans *plan.
 		err = b.appendTermSpans(ctx, row, spans)
 	}
 	if b.bucketCount > 0 && err == nil && !b.hasFixedBucket() {
-		b.assignBuckets(spans, firstSpan, firstByte)
+		err = b.assignBuckets(ctx, spans, firstSpan, firstByte)
 	}
 	return err
 }
 
 func (b *Builder) appendTermSpans(ctx *expr.Context, row []types.Datum, spans *plan.Spans) error {
-	first := len(spans.List)
+	first, firstByte := len(spans.List), len(spans.Keys)
 	for i := range b.terms {
 		term := &b.terms[i]
 		isActive, err := term.evaluateGuards(ctx, row)
@@ -216,7 +216,7 @@ func (b *Builder) appendTermSpans(ctx *expr.Context, row []types.Datum, spans *p
 		}
 		start := len(spans.Keys)
 		spans.Keys = encoding.AppendIndexID(spans.Keys, b.indexID)
-		expansion := expansion{term: term, mergeDepth: b.mergeDepth, ctx: ctx, row: row, spans: spans}
+		expansion := expansion{term: term, mergeDepth: b.mergeDepth, ctx: ctx, row: row, spans: spans, firstByte: firstByte}
 		if err := expansion.expandLevel(0, extent{start, len(spans.Keys)}, 0); err != nil {
 			return err
 		}
@@ -291,6 +291,8 @@ type expansion struct {
 	ctx        *expr.Context
 	row        []types.Datum
 	spans      *plan.Spans
+	// firstByte is where the row's keys start in spans.Keys.
+	firstByte int
 }
 
 // expandLevel appends the spans under prefix, which has depth columns and ends Spans.Keys.
@@ -332,11 +334,26 @@ func (e *expansion) expandValue(depth int, operand *operand, value types.Datum, 
 		return nil
 	}
 	start := len(e.spans.Keys)
-	if start > maxKeyBytes {
-		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "the keys of one index lookup exceed %d bytes", maxKeyBytes)
+	if err := reserveKeys(e.ctx, start-e.firstByte+prefix.end-prefix.start+len(key.Bytes())); err != nil {
+		return err
 	}
 	e.spans.Keys = e.term.levels[depth].column.Append(append(e.spans.Keys, e.spans.Keys[prefix.start:prefix.end]...), key)
 	return e.expandLevel(depth+1, extent{start, len(e.spans.Keys)}, prefixLength)
+}
+
+// reserveKeys precedes the growth of one input row's keys to byteCount. The executor can count them only once they exist.
+func reserveKeys(ctx *expr.Context, byteCount int) error {
+	switch {
+	case byteCount < expr.MinCountedBytes:
+		return nil
+	case byteCount > maxKeyBytes:
+		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "the keys of one index lookup exceed %d bytes", maxKeyBytes)
+	case ctx.CheckRowSize(byteCount) != nil:
+		return sqlerror.Newf(pgerrcode.OutOfMemory, "the keys of one index lookup need at least %d bytes, which exceeds ordex.query_memory_budget", byteCount).
+			WithHint("Raise ordex.query_memory_budget.")
+	}
+	// Growing the buffer needs the old and the new one at once.
+	return ctx.Reserve(2 * byteCount)
 }
 
 // finishSpan appends the span of the keys that start with Spans.Keys[start:] and satisfy the bounds.

@@ -1,0 +1,8 @@
+# Recycled buffers took gateways past their memory limit
+
+- **Found by:** Independent testers of queries and of load (models).
+- **Symptom:** Exports to 45 slow clients took a gateway of 256 MiB past its limit while its pool reported about 39 MiB. A subquery within an `EXISTS` held about 250 MB, and a report of 30 branches over twice its budget.
+- **Cause:** Each lookup and each stage with tasks had a free list of its own, whose values were no longer charged. A list bounded the size of one value, but not the sum over stages and nested tasks. Recycled chunks and pages also kept references to old replies and keys.
+- **Fix:** The lists belong to a stage, and all lists of a query together hold at most half of what it has reserved and a quarter of its budget. A reused chunk is cut to its contents, and operators whose buffers have grown are not reused. Charging idle buffers was not tried, since it would take memory from read-ahead.
+- **Test:** `TestRandomPlansHoldWhatTheyReserve`, `TestFinishedLookupsKeepNoBuffers` and `TestNestedTasksKeepNoBuffers` compare the live heap with the reservation.
+- **Cost:** A correlated subquery that buffers more than a few kB for each outer row builds its operators again for each.
