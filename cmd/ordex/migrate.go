@@ -97,7 +97,7 @@ func registerQuietPeriodFlag(command *cobra.Command) *time.Duration {
 }
 
 func newMigrateCutoverCommand() *cobra.Command {
-	command, options := newMigrateSubcommand("cutover", "Wait until the source's writes have stopped and arrived, set the sequences, and end the migration")
+	command, options := newMigrateSubcommand("cutover", "Wait until the source's writes have stopped and arrived, make it refuse writes, set the sequences, and end the migration")
 	quietPeriod := registerQuietPeriodFlag(command)
 	hasFailback := command.Flags().Bool("failback", false, "subscribe the source to Ordex, so that 'ordex migrate failback' can return to it")
 	failbackDSN := command.Flags().String("failback-dsn", "", "URL, with its password, at which the source reaches Ordex; implies --failback (default: the first --dsn)")
@@ -111,7 +111,7 @@ func newMigrateCutoverCommand() *cobra.Command {
 }
 
 func newMigrateFailbackCommand() *cobra.Command {
-	command, options := newMigrateSubcommand("failback", "Return to the source: wait until Ordex's writes have stopped and arrived, and set the sequences")
+	command, options := newMigrateSubcommand("failback", "Return to the source: wait until Ordex's writes have stopped and arrived, set the sequences, and compare all rows")
 	quietPeriod := registerQuietPeriodFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return migrate.Failback(command.Context(), *options, *quietPeriod)
@@ -120,7 +120,7 @@ func newMigrateFailbackCommand() *cobra.Command {
 }
 
 func newMigrateCancelCommand() *cobra.Command {
-	command, options := newMigrateSubcommand("cancel", "Abandon a migration before its cutover: drop its slot in the source, and its tables in Ordex")
+	command, options := newMigrateSubcommand("cancel", "Abandon a migration before its cutover or after its failback: drop its slot in the source, and its tables in Ordex")
 	command.RunE = func(command *cobra.Command, _ []string) error { return migrate.Cancel(command.Context(), *options) }
 	return command
 }

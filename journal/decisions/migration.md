@@ -15,6 +15,8 @@
 | Foreign keys | `session_replication_role`, which was added for this. Keys are validated while the stream runs. | Adding them at the cutover: their validation took 52 s, and the pause may take 10 |
 | Order within a batch | Net effect per key: deletions, one `UPDATE`, one `COPY` | A statement per change: each costs round trips to the stores. Parallel transactions: readers would see parts of the source's transactions. |
 | Verifying under writes | The stream pauses at a temporary slot's position while the target's snapshots open. Rows are compared as sums of hashes per bucket. | A sorted merge: the collations differ, and some tables have no key |
+| Writes to the source after the cutover | Statement triggers refuse them. Their creation waits for open writers, and a subscription does not fire them. | `default_transaction_read_only`: it misses open sessions. Revoking privileges: it misses owners' and superusers' writes. |
+| Evidence for a failback | A comparison of all rows | The subscription's conflict counters: only PostgreSQL 18 has them, and they miss a wrong row, an unsent column and a failover. |
 
 ## Measurements
 

@@ -44,7 +44,7 @@ func (s *session) applyBatches(ctx context.Context, batches <-chan *batch, stopP
 					progress.lag.Store(int64(time.Since(firstCommitTime)))
 					next.changedPosition = b.endPosition
 				}
-				if next.appliedPosition = b.endPosition; b.endPosition != 0 {
+				if next.appliedPosition, next.lastCommit = b.endPosition, b.lastCommit; b.endPosition != 0 {
 					return nil
 				}
 			}
@@ -65,9 +65,9 @@ func (s *session) applyBatches(ctx context.Context, batches <-chan *batch, stopP
 }
 
 func (s *session) applyBatch(ctx context.Context, b *batch) error {
-	for _, statement := range b.truncations {
-		if err := executeStatement(ctx, s.target, statement); err != nil {
-			return fmt.Errorf("apply a TRUNCATE as %s: %w", statement, err)
+	for _, t := range b.truncations {
+		if err := t.apply(ctx, s.target); err != nil {
+			return fmt.Errorf("apply a TRUNCATE to %s: %w", strings.Join(t.tableNames, ", "), err)
 		}
 	}
 	for t, changes := range b.changes {
@@ -76,6 +76,19 @@ func (s *session) applyBatch(ctx context.Context, b *batch) error {
 		}
 	}
 	return nil
+}
+
+// apply deletes the rows if the target refuses TRUNCATE. It does for a referenced table, but the source may have been
+// without the foreign key at that time, and does not publish an unlogged table.
+func (t truncation) apply(ctx context.Context, target *pgx.Conn) error {
+	if t.condition != "" {
+		return executeDefinition(ctx, target, "DELETE FROM "+t.tableNames[0]+" WHERE "+t.condition)
+	}
+	err := executeStatement(ctx, target, "SAVEPOINT truncation; TRUNCATE "+strings.Join(t.tableNames, ", ")+"; RELEASE truncation")
+	if !hasCode(err, pgerrcode.FeatureNotSupported) {
+		return err
+	}
+	return executeStatement(ctx, target, "ROLLBACK TO truncation; RELEASE truncation; DELETE FROM "+strings.Join(t.tableNames, "; DELETE FROM "))
 }
 
 func (c *tableChanges) apply(ctx context.Context, target *pgx.Conn) error {

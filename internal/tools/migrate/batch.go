@@ -41,13 +41,20 @@ func (t *table) getIdentityColumns() []column {
 // batch is the net effect of consecutive changes. Applying its deletions and then its insertions violates no unique
 // index, whatever the order of the changes was.
 type batch struct {
-	// truncations are statements that precede the changes.
-	truncations []string
+	// truncations precede the changes.
+	truncations []truncation
 	changes     map[*table]*tableChanges
 	// endPosition is 0 if the batch ends inside a transaction, which the next batch continues.
 	endPosition            pglogrepl.LSN
+	lastCommit             commit
 	firstCommitTime        time.Time
 	changeCount, sizeBytes int
+}
+
+// truncation empties tables, or removes the rows of a single one that satisfy condition.
+type truncation struct {
+	tableNames []string
+	condition  string
 }
 
 func newBatch() *batch { return &batch{changes: map[*table]*tableChanges{}} }

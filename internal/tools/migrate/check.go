@@ -107,8 +107,12 @@ func (s *session) beginSchemaCreation(ctx context.Context) ([]Finding, error) {
 	if s.objects, err = p.createSchema(ctx, roles, objects); err != nil {
 		return nil, err
 	}
+	failbackFindings, err := s.listFailbackFindings(ctx)
+	if err != nil {
+		return nil, err
+	}
 	findings, err := s.listSourceFindings(ctx)
-	findings = slices.Concat(findings, accessFindings, p.findings)
+	findings = slices.Concat(findings, accessFindings, p.findings, failbackFindings)
 	order := []Severity{SeverityError, SeverityUnsupported, SeverityNote}
 	slices.SortStableFunc(findings, func(a, b Finding) int { return slices.Index(order, a.Severity) - slices.Index(order, b.Severity) })
 	return findings, err

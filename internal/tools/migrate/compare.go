@@ -66,13 +66,16 @@ func (c *comparer) visitLines(ctx context.Context, t *table, scan tableScan, vis
 }
 
 func (c *comparer) compareTable(ctx context.Context, t *table) (result TableResult, err error) {
+	result = TableResult{Name: t.Name, Differences: t.schemaDifferences}
+	if len(t.Columns) == 0 {
+		return result, nil
+	}
 	scan, err := c.source.planScan(ctx, t)
 	if err != nil {
 		return result, err
 	}
 	seed, sums := maphash.MakeSeed(), make([]int64, min(scan.sizeBytes/bucketBytes+1024, maxBucketCount))
 	getBucket := func(line []byte) int { return int(maphash.Bytes(seed, t.getLineIdentity(line)) % uint64(len(sums))) }
-	result.Name = t.Name
 	result.SourceRowCount, result.TargetRowCount, err = c.visitLines(ctx, t, scan, func(line []byte, sign int64) {
 		atomic.AddInt64(&sums[getBucket(line)], sign*int64(maphash.Bytes(seed, line)))
 	})
@@ -92,7 +95,7 @@ func (c *comparer) compareTable(ctx context.Context, t *table) (result TableResu
 				surplusCounts[string(line)] += sign
 			}
 		})
-		result.Differences = t.describeDifferences(surplusCounts)
+		result.Differences = slices.Concat(result.Differences, t.describeDifferences(surplusCounts))
 	}
 	return result, cmp.Or(err, c.source.checkScan(ctx, t))
 }

@@ -63,7 +63,7 @@ func (s *session) copyTables(ctx context.Context) (err error) {
 }
 
 func (s *session) createTemporarySlot(ctx context.Context) (*snapshot, error) {
-	if err := s.checkSlot(ctx); err != nil {
+	if _, err := s.checkSlot(ctx); err != nil {
 		return nil, err
 	}
 	return s.createSlot(ctx, "")
@@ -76,12 +76,17 @@ func (s *session) createMainSlot(ctx context.Context) (*snapshot, error) {
 	if err := s.createPublication(ctx); err != nil {
 		return nil, err
 	}
+	version, err := queryValue[string](ctx, s.source, publicationVersionQuery, s.state.name)
+	if err != nil {
+		return nil, err
+	}
 	source, err := s.createSlot(ctx, s.state.name)
 	if err != nil {
 		return nil, err
 	}
 	return source, s.updateState(ctx, func(next *state) error {
-		next.appliedPosition = source.position
+		// The slot never sends a transaction before its position.
+		next.appliedPosition, next.lastCommit, next.publicationVersion = source.position, commit{position: source.position - 1}, version
 		return nil
 	})
 }

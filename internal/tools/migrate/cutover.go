@@ -23,6 +23,10 @@ type activity struct {
 	sequences       []sequenceValue
 }
 
+func (a activity) isEqual(other activity) bool {
+	return a.changedPosition == other.changedPosition && slices.Equal(a.sequences, other.sequences)
+}
+
 // waitUntilQuiet returns once observe has given the same activity for quietPeriod. It calls prepare within that period,
 // which shortens the pause of the application, and again if writes follow.
 func (o Options) waitUntilQuiet(ctx context.Context, quietPeriod time.Duration, observe func() (activity, error), prepare func(activity) error) (latest activity, err error) {
@@ -33,7 +37,7 @@ func (o Options) waitUntilQuiet(ctx context.Context, quietPeriod time.Duration, 
 		latest, err = observe()
 		switch {
 		case err != nil:
-		case changeTime.IsZero() || latest.changedPosition != previous.changedPosition || !slices.Equal(latest.sequences, previous.sequences):
+		case changeTime.IsZero() || !latest.isEqual(previous):
 			changeTime, isPrepared = time.Now(), false
 			err = wait.Sleep(ctx, quietPeriod/8)
 		case !isPrepared:
@@ -53,7 +57,7 @@ func (s *session) waitForWriters(ctx context.Context, connection *pgx.Conn, tabl
 	return s.waitUntil(ctx, func() (string, error) {
 		processIDs, err := queryValues[int](ctx, connection, `SELECT DISTINCT coalesce(pid, 0) FROM pg_locks
 			WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND mode IN ('RowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
-				AND locktype = 'relation' AND relation IN (SELECT name::regclass::oid FROM unnest($1::text[]) name)`, tableNames)
+				AND locktype = 'relation' AND relation IN (SELECT to_regclass(name)::oid FROM unnest($1::text[]) name)`, tableNames)
 		if len(processIDs) == 0 {
 			return "", err
 		}
@@ -61,32 +65,71 @@ func (s *session) waitForWriters(ctx context.Context, connection *pgx.Conn, tabl
 	})
 }
 
-// Cutover waits until the writes of the source have stopped and arrived, sets the sequences, and ends the migration.
-// Unless failbackDSN is empty, it subscribes the source to the target at that address.
+// Cutover waits until the writes of the source have stopped and arrived, makes it refuse further ones, sets the sequences,
+// and ends the migration. Unless failbackDSN is empty, it subscribes the source to the target at that address.
 func Cutover(ctx context.Context, options Options, quietPeriod time.Duration, failbackDSN string) error {
-	return options.runAttempts(ctx, maxAttemptCount, func(s *session) error {
+	mayHaveFence := false
+	err := options.runAttempts(ctx, maxAttemptCount, func(s *session) error {
 		if err := s.loadMigration(ctx, ""); err != nil {
 			return err
 		}
-		for s.state.phase != phaseFinished {
+		for mayHaveFence = true; !s.state.isAfterCutover(); {
 			if err := s.finishMigration(ctx, quietPeriod, failbackDSN); err != nil && !errors.Is(err, errStateChanged) {
 				return err
 			}
 		}
+		mayHaveFence = false
+		if err := s.checkCutoverCurrent(ctx); err != nil {
+			return cmp.Or(s.dropPublication(ctx), s.enableFailback(ctx, false), err)
+		}
 		s.reportProgress("Ordex has all writes and sequences: the application can use it now")
+		s.reportProgress("The source refuses writes until 'ordex migrate failback', or DROP SCHEMA %s CASCADE", s.getFenceName())
 		if err := s.dropPublication(ctx); err != nil {
 			return err
 		}
 		return cmp.Or(s.enableFailback(ctx, failbackDSN != ""), s.restoreIdentities(ctx))
 	})
+	if mayHaveFence {
+		return errors.Join(err, options.abortCutover(ctx))
+	}
+	return err
+}
+
+// abortCutover lets the application use the source again, unless the failed cutover has committed after all.
+func (o Options) abortCutover(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), connectTimeout)
+	defer cancel()
+	err := o.runAttempts(ctx, maxAttemptCount, func(s *session) error {
+		return s.updateLockedState(ctx, func(next *state) error {
+			if next.isAfterCutover() {
+				return nil
+			}
+			return s.dropFence(ctx)
+		})
+	})
+	if err != nil {
+		return fmt.Errorf("the source may refuse writes until you repeat the command, or run 'ordex migrate cancel': %w", err)
+	}
+	return nil
 }
 
 func (s *session) finishMigration(ctx context.Context, quietPeriod time.Duration, failbackDSN string) error {
 	if err := s.checkSchemaUnchanged(ctx); err != nil {
+		return s.explainByCutover(ctx, err)
+	}
+	if failbackDSN != "" {
+		if findings, err := s.listFailbackFindings(ctx); err != nil {
+			return err
+		} else if len(findings) > 0 {
+			return fmt.Errorf("%s: %s. The migration continues", findings[0].Object, findings[0].Problem)
+		}
+	}
+	sequences, err := s.listSequences(ctx)
+	if err != nil {
 		return err
 	}
 	prepare := func(latest activity) error {
-		if err := s.writeSequences(ctx, s.target, latest.sequences); err != nil {
+		if err := writeSequences(ctx, s.target, sequences.targetNames, latest.sequences); err != nil {
 			return err
 		}
 		// An earlier subscription would send back the changes that have arrived since.
@@ -95,39 +138,54 @@ func (s *session) finishMigration(ctx context.Context, quietPeriod time.Duration
 		}
 		return s.createFailback(ctx, failbackDSN)
 	}
-	latest, err := s.waitUntilQuiet(ctx, quietPeriod, func() (activity, error) { return s.observeSource(ctx) }, prepare)
+	observe := func() (activity, error) { return s.observeSource(ctx, sequences.sourceNames) }
+	latest, err := s.waitUntilQuiet(ctx, quietPeriod, observe, prepare)
 	if err != nil {
 		return err
 	}
-	if err := s.checkSchemaUnchanged(ctx); err != nil {
+	if err := s.createFence(ctx); err != nil {
 		return err
 	}
+	if final, err := observe(); err != nil || !final.isEqual(latest) {
+		return cmp.Or(err, errStateChanged)
+	}
+	if err := s.checkSchemaUnchanged(ctx); err != nil {
+		return s.explainByCutover(ctx, err)
+	}
 	return s.updateLockedState(ctx, func(next *state) error {
-		if next.changedPosition != latest.changedPosition {
-			return errStateChanged
+		// Another cutover may have finished, or have failed and dropped the fence.
+		if hasFence, err := s.hasFence(ctx); !hasFence || next.isAfterCutover() || next.changedPosition != latest.changedPosition {
+			return cmp.Or(err, errStateChanged)
 		}
 		next.phase = phaseFinished
 		return nil
 	})
 }
 
+// explainByCutover returns errStateChanged instead of err if another command has finished the migration, and so dropped its publication.
+func (s *session) explainByCutover(ctx context.Context, err error) error {
+	if s.loadState(ctx, "") == nil && s.state.isAfterCutover() {
+		return errStateChanged
+	}
+	return err
+}
+
 // observeSource returns the source's activity once all that it has written so far has arrived.
-func (s *session) observeSource(ctx context.Context) (result activity, err error) {
+func (s *session) observeSource(ctx context.Context, sequenceNames []string) (result activity, err error) {
 	if err := s.waitForWriters(ctx, s.source, s.listMemberNames()); err != nil {
 		return result, err
 	}
-	// The commit of the message flushes any asynchronous commit before it.
-	position, err := queryValue[pglogrepl.LSN](ctx, s.source, "SELECT pg_logical_emit_message(true, 'ordex migrate', '')::text")
+	position, err := s.emitMarker(ctx)
 	if err != nil {
 		return result, err
 	}
 	if err := s.waitForStart(ctx, func() bool { return s.state.appliedPosition >= position }); err != nil {
 		return result, err
 	}
-	if s.state.phase == phaseFinished {
+	if s.state.isAfterCutover() {
 		return result, errStateChanged
 	}
 	result.changedPosition = s.state.changedPosition
-	result.sequences, err = s.readSequences(ctx, s.source)
+	result.sequences, err = readSequences(ctx, s.source, sequenceNames)
 	return result, err
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -32,7 +31,8 @@ type relation struct {
 
 // decoder turns the messages of pgoutput into batches. It owns the session's source.
 type decoder struct {
-	session   *session
+	// session is a copy, whose state is that before the stream.
+	session   session
 	progress  *streamProgress
 	batches   chan<- *batch
 	relations map[uint32]relation
@@ -41,12 +41,16 @@ type decoder struct {
 	position, stopPosition pglogrepl.LSN
 	begin                  *pglogrepl.BeginMessage
 	// truncations begin the next batch.
-	truncations []string
+	truncations []truncation
+	// The stream begins at confirmedPosition, and so repeats some transactions that the target has. lastCommit is the last one sent.
+	confirmedPosition pglogrepl.LSN
+	lastCommit        commit
+	isHistoryChecked  bool
 }
 
-func newDecoder(s *session, stopPosition pglogrepl.LSN, batches chan<- *batch, progress *streamProgress) *decoder {
+func newDecoder(s session, confirmedPosition, stopPosition pglogrepl.LSN, batches chan<- *batch, progress *streamProgress) *decoder {
 	d := &decoder{session: s, progress: progress, batches: batches, relations: map[uint32]relation{}, batch: newBatch(),
-		position: s.state.appliedPosition, stopPosition: stopPosition}
+		position: s.state.appliedPosition, stopPosition: stopPosition, confirmedPosition: confirmedPosition}
 	for _, t := range s.listTables() {
 		for _, m := range t.Members {
 			d.relations[m.OID] = relation{table: t, member: m}
@@ -95,21 +99,42 @@ func (d *decoder) monitorSource(ctx context.Context) error {
 	return nil
 }
 
-// advancePosition records that no transaction before position remains.
-func (d *decoder) advancePosition(position pglogrepl.LSN) {
-	if position > d.position {
-		d.position = min(position, d.stopPosition)
-		d.batch.endPosition = d.position
+// checkHistory takes a position before which no transaction remains. Once that is the applied position, the last repeated
+// transaction must be the last that the target has. Otherwise the source has returned to an earlier state, such as a
+// snapshot of its disk, and its positions stand for other transactions.
+func (d *decoder) checkHistory(position pglogrepl.LSN) error {
+	stored := d.session.state
+	if d.isHistoryChecked || position < stored.appliedPosition {
+		return nil
 	}
+	var expected commit
+	if stored.lastCommit.position >= d.confirmedPosition {
+		expected = stored.lastCommit
+	}
+	if stored.lastCommit.position != 0 && d.lastCommit != expected {
+		return newOtherHistoryError(stored.appliedPosition)
+	}
+	d.isHistoryChecked, d.lastCommit = true, stored.lastCommit
+	return nil
+}
+
+// advancePosition records that no transaction before position remains.
+func (d *decoder) advancePosition(position pglogrepl.LSN) error {
+	err := d.checkHistory(position)
+	if err == nil && position > d.position {
+		d.position = min(position, d.stopPosition)
+		d.batch.endPosition, d.batch.lastCommit = d.position, d.lastCommit
+	}
+	return err
 }
 
 func (d *decoder) decodeMessage(ctx context.Context, data []byte) error {
 	if data[0] == pglogrepl.PrimaryKeepaliveMessageByteID {
 		keepalive, err := pglogrepl.ParsePrimaryKeepaliveMessage(data[1:])
-		if d.begin == nil {
-			d.advancePosition(keepalive.ServerWALEnd)
+		if err != nil || d.begin != nil {
+			return err
 		}
-		return err
+		return d.advancePosition(keepalive.ServerWALEnd)
 	}
 	record, err := pglogrepl.ParseXLogData(data[1:])
 	if err != nil {
@@ -121,10 +146,10 @@ func (d *decoder) decodeMessage(ctx context.Context, data []byte) error {
 	}
 	switch m := message.(type) {
 	case *pglogrepl.BeginMessage:
-		d.beginTransaction(m)
+		return d.beginTransaction(m)
 	case *pglogrepl.CommitMessage:
-		d.begin = nil
-		d.advancePosition(m.TransactionEndLSN)
+		d.begin, d.lastCommit = nil, commit{m.CommitLSN, m.CommitTime.UnixMicro()}
+		return d.advancePosition(m.TransactionEndLSN)
 	case *pglogrepl.RelationMessage:
 		return d.decodeRelation(ctx, m)
 	case *pglogrepl.InsertMessage:
@@ -145,20 +170,26 @@ func (d *decoder) decodeMessage(ctx context.Context, data []byte) error {
 	return nil
 }
 
-func (d *decoder) beginTransaction(m *pglogrepl.BeginMessage) {
+func (d *decoder) beginTransaction(m *pglogrepl.BeginMessage) error {
 	if m.FinalLSN >= d.stopPosition {
-		d.advancePosition(d.stopPosition)
-		return
+		return d.advancePosition(d.stopPosition)
 	}
 	d.begin, d.batch.endPosition = m, 0
-	if d.batch.firstCommitTime.IsZero() {
+	if d.batch.firstCommitTime.IsZero() && m.FinalLSN >= d.position {
 		d.batch.firstCommitTime = m.CommitTime
 	}
+	return d.checkHistory(m.FinalLSN)
 }
 
+// decodeRelation finds the columns by their order, since they may have had other names at the time of the change.
 func (d *decoder) decodeRelation(ctx context.Context, m *pglogrepl.RelationMessage) error {
 	r := d.relations[m.RelationID]
-	if r.table == nil || len(m.Columns) > len(r.table.SourceColumns) {
+	var expectedNames []string
+	if r.table != nil {
+		expectedNames = slices.DeleteFunc(slices.Clone(r.member.ColumnNames), func(name string) bool { return !r.table.isPublished(name, d.session.canPublishGenerated()) })
+	}
+	hasName := func(sent *pglogrepl.RelationMessageColumn, name string) bool { return sent.Name == name }
+	if r.table == nil || !slices.EqualFunc(m.Columns, expectedNames, hasName) {
 		// A partition or column that has been dropped again is ignored.
 		if err := d.session.checkSchemaUnchanged(ctx); err != nil || r.table == nil {
 			return err
@@ -166,8 +197,11 @@ func (d *decoder) decodeRelation(ctx context.Context, m *pglogrepl.RelationMessa
 	}
 	r.tupleIndexes, r.isIdentity = nil, nil
 	for columnIndex, c := range r.table.Columns {
-		index := slices.IndexFunc(m.Columns, func(sent *pglogrepl.RelationMessageColumn) bool { return sent.Name == c.Name })
-		if index < 0 {
+		index := slices.Index(expectedNames, c.Name)
+		if expectedNames == nil { // Release 0.4 recorded no order.
+			index = slices.IndexFunc(m.Columns, func(sent *pglogrepl.RelationMessageColumn) bool { return hasName(sent, c.Name) })
+		}
+		if index < 0 || index >= len(m.Columns) {
 			return newSchemaChangeError("a change lacks %s", r.table.describeColumn(c.Name))
 		}
 		isIdentity := m.Columns[index].Flags&isIdentityFlag != 0
@@ -180,9 +214,9 @@ func (d *decoder) decodeRelation(ctx context.Context, m *pglogrepl.RelationMessa
 	return nil
 }
 
-// needsTransaction is false if the snapshot of r already has the current transaction.
+// needsTransaction is false if the table of r already has the current transaction.
 func (d *decoder) needsTransaction(r relation) bool {
-	return r.table != nil && d.begin.FinalLSN >= r.table.SnapshotPosition
+	return r.table != nil && d.begin.FinalLSN >= max(r.table.SnapshotPosition, d.session.state.appliedPosition)
 }
 
 // countChange returns the changes to which a message of sizeBytes belongs, or nil if it is skipped.
@@ -222,16 +256,15 @@ func (d *decoder) decodeTruncation(relationIDs []uint32) error {
 		case !d.needsTransaction(r):
 		case slices.ContainsFunc(r.table.Members, func(m member) bool { return m.IsLeaf && !slices.Contains(relationIDs, m.OID) }):
 			if r.member.HasCollatedBounds {
-				return fmt.Errorf("the source has truncated partition %s, whose bounds need a collation that Ordex lacks. Run 'ordex migrate cancel' and start again", r.member.Name)
+				return fmt.Errorf("the source has truncated partition %s, whose bounds need a collation or an encoding that Ordex lacks. Run 'ordex migrate cancel' and start again", r.member.Name)
 			}
-			d.truncations = append(d.truncations, fmt.Sprintf("DELETE FROM %s WHERE %s", r.table.Name, r.member.Condition))
+			d.truncations = append(d.truncations, truncation{[]string{r.table.Name}, r.member.Condition})
 		case !slices.Contains(names, r.table.Name):
 			names = append(names, r.table.Name)
 		}
 	}
 	if names != nil {
-		// The source has truncated all referencing tables, but does not publish the unlogged ones.
-		d.truncations = append(d.truncations, "TRUNCATE "+strings.Join(names, ", ")+" CASCADE")
+		d.truncations = append(d.truncations, truncation{tableNames: names})
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,33 +24,75 @@ func (s *session) hasFailback(ctx context.Context) (bool, error) {
 	return queryValue[bool](ctx, s.source, "SELECT EXISTS (SELECT FROM pg_subscription WHERE subname = $1)", s.getFailbackName())
 }
 
+// targetKeyQuery gives the columns that the target sends as the identity of a row, unless it has another replica identity than the default.
+const targetKeyQuery = `SELECT attname::text FROM pg_class c JOIN pg_index ON indrelid = c.oid JOIN pg_attribute ON attrelid = c.oid AND attnum = ANY (indkey)
+	WHERE c.oid = $1::text::regclass AND indisprimary AND relreplident = 'd'`
+
+// canFailBackUnlogged reports whether the source can take the changes of a table whose rows were not copied.
+func (s *session) canFailBackUnlogged(ctx context.Context, t *table, columnNames []string) (bool, error) {
+	if problem, err := s.findFailbackProblem(ctx, t, columnNames); problem != "" || t.hasGeneratedColumn(columnNames) || err != nil {
+		return false, err
+	}
+	return queryValue[bool](ctx, s.source, `SELECT NOT EXISTS (SELECT FROM pg_class WHERE oid = ANY ($1) AND relkind = 'f') AND NOT EXISTS (SELECT FROM `+t.Name+")", t.listMemberOIDs())
+}
+
+// formatFailbackPublication returns the statements that publish the migrated tables in the target.
+func (s *session) formatFailbackPublication(ctx context.Context) (string, error) {
+	targetColumns, err := s.listTargetColumns(ctx)
+	if err != nil {
+		return "", err
+	}
+	var tables []string
+	statements := "DROP PUBLICATION IF EXISTS " + s.getFailbackName() + ";"
+	for _, o := range s.objects {
+		t := o.Table
+		if t == nil || !o.isInTarget() || targetColumns[t.getTableName()] == nil && len(t.Columns) == 0 {
+			continue
+		}
+		columnNames := targetColumns[t.getTableName()]
+		if len(t.Columns) == 0 {
+			if canFailBack, err := s.canFailBackUnlogged(ctx, t, columnNames); err != nil {
+				return "", err
+			} else if !canFailBack {
+				s.reportProgress("The rows of table %s were not copied, so its changes are not sent back either", t.Name)
+				continue
+			}
+		}
+		// The source finds a row by its own replica identity, whose columns the target must send.
+		keyNames, err := queryValues[string](ctx, s.target, targetKeyQuery, t.Name)
+		if err != nil {
+			return "", err
+		}
+		if t.needsAllOldValues() || slices.ContainsFunc(t.Key, func(name string) bool { return !slices.Contains(keyNames, name) }) {
+			if t.hasGeneratedColumn(columnNames) {
+				return "", fmt.Errorf("table %s cannot fail back, since it has a generated column, and another primary key in Ordex. The migration continues", t.Name)
+			}
+			statements += "ALTER TABLE " + t.Name + " REPLICA IDENTITY FULL;"
+		}
+		columnList := ""
+		if t.hasGeneratedColumn(columnNames) {
+			columnList = " (" + formatColumnNames(slices.DeleteFunc(slices.Clone(t.Columns), func(c column) bool { return t.isGenerated(c.Name) }), "") + ")"
+		}
+		tables = append(tables, t.Name+columnList)
+	}
+	return statements + formatCreatePublication(s.getFailbackName(), tables), nil
+}
+
 // createFailback creates a disabled subscription, whose slot has the target's changes from now on.
 func (s *session) createFailback(ctx context.Context, dsn string) error {
 	name := s.getFailbackName()
-	var tables []string
-	statements := "DROP PUBLICATION IF EXISTS " + name + ";"
-	for _, t := range s.listTables() {
-		// The source finds a row by its own replica identity, whose columns the target must send.
-		hasFullIdentity := t.PrimaryKey == "" || t.Key == nil || slices.ContainsFunc(t.Members, func(m member) bool { return strings.HasPrefix(m.Identity, "USING") })
-		if hasFullIdentity {
-			statements += "ALTER TABLE " + t.Name + " REPLICA IDENTITY FULL;"
-		}
-		columns := slices.DeleteFunc(slices.Clone(t.Columns), func(c column) bool { return c.IsGeneratedInSource })
-		switch {
-		case len(columns) == len(t.Columns):
-			tables = append(tables, t.Name)
-		case hasFullIdentity:
-			return fmt.Errorf("table %s cannot fail back, since it has a generated column, and no primary key as its replica identity", t.Name)
-		default:
-			tables = append(tables, t.Name+" ("+formatColumnNames(columns, "")+")")
-		}
+	statements, err := s.formatFailbackPublication(ctx)
+	if err != nil {
+		return err
 	}
-	err := executeStatement(ctx, s.target, statements+formatCreatePublication(name, tables))
+	if err = executeStatement(ctx, s.target, statements); err == nil {
+		err = s.createEqualities(ctx)
+	}
 	if err == nil {
 		err = executeStatement(ctx, s.source, fmt.Sprintf("CREATE SUBSCRIPTION %s CONNECTION %s PUBLICATION %s WITH (copy_data = false, enabled = false)",
 			name, sqlclient.QuoteText(dsn), name))
 	}
-	if hasCode(err, pgerrcode.DuplicateObject, pgerrcode.UniqueViolation) {
+	if hasCode(err, pgerrcode.DuplicateObject, pgerrcode.DuplicateFunction, pgerrcode.UniqueViolation) {
 		// The source has only now finished the statement of a killed cutover.
 		return errStateChanged
 	}
@@ -77,6 +120,9 @@ func (s *session) dropFailback(ctx context.Context) error {
 	if err := executeStatement(ctx, s.source, "DROP SUBSCRIPTION IF EXISTS "+name); err != nil {
 		return err
 	}
+	if err := executeStatement(ctx, s.source, "DROP SCHEMA IF EXISTS "+name+" CASCADE"); err != nil {
+		return err
+	}
 	exists, err := queryValue[bool](ctx, s.target, "SELECT EXISTS (SELECT FROM pg_publication WHERE pubname = $1)", name)
 	if !exists {
 		return err
@@ -88,51 +134,129 @@ func (s *session) dropFailback(ctx context.Context) error {
 	return executeStatement(ctx, s.target, "DROP PUBLICATION "+name)
 }
 
-// waitForSubscription waits until the source has all that the target has committed so far.
+const (
+	// workerQuery gives the process of a subscription, or 0, and the seconds after which the source replaces one that has failed.
+	workerQuery = `SELECT (SELECT coalesce(min(pid), 0) FROM pg_stat_subscription WHERE subname = $1 AND relid IS NULL), setting::float8 / 1000
+		FROM pg_settings WHERE name = 'wal_retrieve_retry_interval'`
+	// A subscription that makes no progress counts as stopped once it has had more than maxWorkerCount processes, or none
+	// for two retry intervals and workerStartTimeout.
+	maxWorkerCount     = 4
+	workerStartTimeout = 5 * time.Second
+)
+
+// waitForSubscription waits until the source has all that the target has committed so far, and fails if it has stopped applying that.
 func (s *session) waitForSubscription(ctx context.Context) error {
 	position, err := queryValue[pglogrepl.LSN](ctx, s.target, "SELECT pg_current_wal_lsn()::text")
 	if err != nil {
 		return err
 	}
+	var previousPosition pglogrepl.LSN
+	var idleDuration time.Duration
+	name, workerIDs := s.getFailbackName(), map[int]bool{}
 	return s.waitUntil(ctx, func() (string, error) {
-		confirmedPosition, err := queryValue[pglogrepl.LSN](ctx, s.target, slotPositionQuery, s.getFailbackName())
+		confirmedPosition, err := queryValue[pglogrepl.LSN](ctx, s.target, slotPositionQuery, name)
 		if err != nil {
-			return "", fmt.Errorf("find a valid slot %s in Ordex: %w", s.getFailbackName(), err)
+			return "", fmt.Errorf("find a valid slot %s in Ordex: %w", name, err)
 		} else if confirmedPosition >= position {
 			return "", nil
+		} else if confirmedPosition > previousPosition {
+			previousPosition, idleDuration, workerIDs = confirmedPosition, 0, map[int]bool{}
 		}
-		return fmt.Sprintf("subscription %s, which is at %s of %s. PostgreSQL's log has its errors", s.getFailbackName(), confirmedPosition, position), nil
+		var workerID int
+		var retrySeconds float64
+		if err := s.source.QueryRow(ctx, workerQuery, name).Scan(&workerID, &retrySeconds); err != nil {
+			return "", err
+		}
+		if workerID == 0 {
+			idleDuration += pollInterval
+		} else {
+			workerIDs[workerID] = true
+		}
+		if len(workerIDs) > maxWorkerCount || idleDuration.Seconds() > 2*retrySeconds+workerStartTimeout.Seconds() {
+			return "", fmt.Errorf("subscription %s has stopped at %s of %s, so the source lacks writes of Ordex. It is disabled, or PostgreSQL's log has its error, "+
+				"such as a column that the source lacks. Remove the cause, and repeat the command", name, confirmedPosition, position)
+		}
+		return fmt.Sprintf("subscription %s, which is at %s of %s", name, confirmedPosition, position), nil
 	})
 }
 
 // Failback reverses a cutover that has subscribed the source. It waits until the writes of the target have stopped
-// and arrived, sets the source's sequences, and drops the subscription.
+// and arrived, sets the source's sequences, compares all rows, and then lets the source accept writes.
 func Failback(ctx context.Context, options Options, quietPeriod time.Duration) error {
 	isComplete := false
 	return options.runAttempts(ctx, maxAttemptCount, func(s *session) error {
 		if err := s.loadMigration(ctx, ""); err != nil {
 			return err
 		}
-		if !isComplete {
-			if exists, err := s.hasFailback(ctx); err != nil {
-				return err
-			} else if !exists || s.state.phase != phaseFinished {
-				return errors.New("the source has no subscription from 'ordex migrate cutover --failback'")
-			}
-			prepare := func(latest activity) error { return s.writeSequences(ctx, s.source, latest.sequences) }
-			if _, err := s.waitUntilQuiet(ctx, quietPeriod, func() (activity, error) { return s.observeTarget(ctx) }, prepare); err != nil {
-				return err
-			}
-			isComplete = true
-			s.reportProgress("The source has all writes and sequences: the application can use it now")
+		hasFailback, subscriptionError := s.hasFailback(ctx)
+		hasFence, fenceError := s.hasFence(ctx)
+		if err := cmp.Or(subscriptionError, fenceError); err != nil {
+			return err
 		}
-		return s.dropFailback(ctx)
+		isComplete = isComplete || s.state.phase == phaseReturned && hasFence && !hasFailback
+		if !isComplete && (!hasFailback || !s.state.isAfterCutover()) {
+			return errors.New("the source has no subscription from 'ordex migrate cutover --failback'")
+		}
+		for !isComplete {
+			err := s.finishFailback(ctx, quietPeriod)
+			if isComplete = err == nil; !isComplete && !errors.Is(err, errStateChanged) {
+				return err
+			}
+		}
+		if err := s.dropFailback(ctx); err != nil {
+			return err
+		}
+		if err := s.dropFence(ctx); err != nil {
+			return err
+		}
+		s.reportProgress("The source has all writes and sequences: the application can use it now")
+		return nil
+	})
+}
+
+// finishFailback compares the rows, since a subscription confirms a position also after it has skipped or misapplied a change.
+func (s *session) finishFailback(ctx context.Context, quietPeriod time.Duration) error {
+	sequences, err := s.listSequences(ctx)
+	if err != nil {
+		return err
+	}
+	observe := func() (activity, error) { return s.observeTarget(ctx, sequences.targetNames) }
+	prepare := func(latest activity) error {
+		return writeSequences(ctx, s.source, sequences.sourceNames, latest.sequences)
+	}
+	latest, err := s.waitUntilQuiet(ctx, quietPeriod, observe, prepare)
+	if err != nil {
+		return err
+	}
+	tables, err := s.listCurrentTables(ctx, false)
+	if err != nil {
+		return err
+	}
+	difference, err := s.findDifference(ctx, tables)
+	if err != nil {
+		return err
+	}
+	if final, err := observe(); err != nil || !final.isEqual(latest) {
+		return cmp.Or(err, errStateChanged)
+	}
+	if difference != "" {
+		return fmt.Errorf("the source is no copy of Ordex: %s. 'ordex migrate verify' lists the differences. "+
+			"Correct them in the source, after SET ordex.allow_writes = on, and repeat the command. Ordex remains usable", difference)
+	}
+	return s.updateLockedState(ctx, func(next *state) error {
+		next.phase = phaseReturned
+		return nil
 	})
 }
 
 // observeTarget is observeSource for the way back.
-func (s *session) observeTarget(ctx context.Context) (result activity, err error) {
-	if err := s.waitForWriters(ctx, s.target, s.listTableNames()); err != nil {
+func (s *session) observeTarget(ctx context.Context, sequenceNames []string) (result activity, err error) {
+	tableNames, err := queryValues[string](ctx, s.target,
+		"SELECT prrelid::regclass::text FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid WHERE pubname = $1", s.getFailbackName())
+	if err != nil {
+		return result, err
+	}
+	if err := s.waitForWriters(ctx, s.target, tableNames); err != nil {
 		return result, err
 	}
 	if err := s.waitForSubscription(ctx); err != nil {
@@ -143,6 +267,6 @@ func (s *session) observeTarget(ctx context.Context) (result activity, err error
 	if err != nil {
 		return result, err
 	}
-	result.sequences, err = s.readSequences(ctx, s.target)
+	result.sequences, err = readSequences(ctx, s.target, sequenceNames)
 	return result, err
 }

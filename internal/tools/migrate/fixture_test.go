@@ -29,9 +29,15 @@ type fixture struct {
 	source, target *sqltest.Client
 }
 
+var sourceServerSettings = []string{"wal_level=logical", "fsync=off", "shared_buffers=32MB"}
+
 func newFixture(t *testing.T, script string) *fixture {
 	t.Parallel()
-	sourceDSN, targetDSN := clustertest.StartPostgres(t, "wal_level=logical", "fsync=off", "shared_buffers=32MB").DSN, sqltest.StartCluster(t).DSNs[0]
+	return newFixtureWithSource(t, clustertest.StartPostgres(t, sourceServerSettings...).DSN, script)
+}
+
+func newFixtureWithSource(t *testing.T, sourceDSN, script string) *fixture {
+	targetDSN := sqltest.StartCluster(t).DSNs[0]
 	ctx, cancel := context.WithTimeout(t.Context(), 4*sqltest.Timeout)
 	t.Cleanup(cancel)
 	options := Options{SourceDSN: sourceDSN, TargetDSNs: []string{targetDSN}, ConnectionCount: 2, OnProgress: func(message string) { t.Log(message) }}

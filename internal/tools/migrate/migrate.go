@@ -7,6 +7,7 @@
 //     A transaction of the target applies whole transactions, and moves that position with a compare-and-set.
 //   - The slot is confirmed only up to a position that the target has committed.
 //   - Foreign keys exist only once the applied position has passed the snapshots of all tables.
+//   - From the cutover until a failback, the source refuses the writes of clients (fence.go).
 //
 // journal/decisions/migration.md has the alternatives.
 package migrate
@@ -87,6 +88,8 @@ func connect(ctx context.Context, dsn string, settings ...map[string]string) (*p
 	sqlclient.OverrideDefaults(&config.Config)
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
 	for _, values := range append(settings, commonSettings) {
+		// The names are case-insensitive, and would be sent in random order.
+		maps.DeleteFunc(config.RuntimeParams, func(name, _ string) bool { return values[strings.ToLower(name)] != "" })
 		maps.Copy(config.RuntimeParams, values)
 	}
 	return pgx.ConnectConfig(ctx, config)

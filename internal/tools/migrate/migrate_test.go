@@ -88,6 +88,7 @@ func TestApplicationIsMigratedDespiteRestartsAndLostCommits(t *testing.T) {
 	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
 	require.NoError(t, start.wait())
 	f.assertEqualResults(applicationQueries...)
+	f.source.MustRun("SET ordex.allow_writes = on")
 	f.assertEqualResults("INSERT INTO customers (email) VALUES ('next') RETURNING id", "INSERT INTO sales.orders DEFAULT VALUES RETURNING id, invoice, status",
 		"INSERT INTO events (kind) VALUES (1) RETURNING id", "DELETE FROM sales.orders WHERE id < 50", "TABLE sales.lines",
 		"SELECT col_description('customers'::regclass, 2), has_table_privilege('shop', 'a_report', 'SELECT'), has_table_privilege('shop', 'customers', 'SELECT')",

@@ -1,7 +1,7 @@
 -- The objects of the source, in an order in which they can be created, apart from views that depend on later views.
 -- An object's first statement is exact, and any other an approximation. It has none if it cannot be migrated.
 WITH schemas AS (
-	SELECT * FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname <> 'information_schema'
+	SELECT * FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname <> 'information_schema' AND nspname !~ '^ordex_(cutover|failback)_[a-z2-7]{10}$'
 ), extension_members AS (
 	SELECT classid, objid FROM pg_depend WHERE deptype = 'e'
 ), all_relations AS (
@@ -46,7 +46,9 @@ WITH schemas AS (
 				'Condition', pg_get_partition_constraintdef(m.oid), 'Filenode', m.relfilenode::bigint,
 				'HasCollatedBounds', EXISTS (SELECT FROM pg_partition_ancestors(m.oid) JOIN pg_partitioned_table ON partrelid = relid AND relid <> m.oid
 					JOIN pg_collation c ON c.oid = ANY (partcollation)
-					WHERE NOT collisdeterministic OR partstrat = 'r' AND CASE collprovider WHEN 'd' THEN 'a' < 'B' ELSE collname NOT IN ('C', 'POSIX') END),
+					WHERE NOT collisdeterministic OR partstrat = 'r' AND (getdatabaseencoding() NOT IN ('UTF8', 'SQL_ASCII', 'LATIN1')
+						OR CASE collprovider WHEN 'd' THEN 'a' < 'B' ELSE collname NOT IN ('C', 'POSIX') END)),
+				'ColumnNames', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = m.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
 				'ColumnVersions', (SELECT string_agg(xmin::text, ' ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = m.oid AND attnum > 0 AND NOT attisdropped),
 				'Identity', CASE m.relreplident WHEN 'd' THEN 'DEFAULT' WHEN 'f' THEN 'FULL' ELSE coalesce('USING INDEX ' || quote_ident(identity.relname), 'NOTHING') END,
 				'NeedsFullIdentity', m.relreplident <> 'f' AND (identity.column_names = key.column_names) IS NOT TRUE
@@ -100,6 +102,7 @@ WITH schemas AS (
 	UNION ALL SELECT 13, 'rule', format('%I ON %s', rulename, name), NULL FROM all_relations r JOIN pg_rewrite ON ev_class = r.oid WHERE rulename <> '_RETURN'
 	UNION ALL SELECT 13, 'trigger', format('%I ON %s', tgname, name), ARRAY[pg_get_triggerdef(t.oid)]
 		FROM all_relations r JOIN pg_trigger t ON tgrelid = r.oid WHERE NOT tgisinternal AND tgparentid = 0 AND tgenabled <> 'D'
+			AND tgfoid::regproc::text !~ '^ordex_cutover_[a-z2-7]{10}\.refuse_write$'
 	UNION ALL SELECT 13, 'event trigger', quote_ident(evtname), NULL FROM pg_event_trigger WHERE (tableoid, oid) NOT IN (TABLE extension_members)
 	UNION ALL SELECT 13, 'large objects of', quote_ident(current_database()), NULL WHERE EXISTS (SELECT FROM pg_largeobject_metadata)
 	-- Any other member of a schema, such as a domain, a foreign table or an operator.
@@ -109,7 +112,9 @@ WITH schemas AS (
 			AND o.type NOT IN ('table', 'view', 'materialized view', 'sequence') AND NOT (o.type = 'type' AND objid IN (SELECT oid FROM enums))
 			AND NOT EXISTS (SELECT FROM pg_depend e WHERE e.classid = d.classid AND e.objid = d.objid AND e.deptype IN ('e', 'i'))
 	-- A view reads with its owner's privileges, so it must not stay with the role of the migration.
-	UNION ALL SELECT 14, 'owner of', kind || ' ' || name, ARRAY[format('ALTER %s %s OWNER TO %s', kind, name, coalesce(datdba, owner)::regrole)]
+	-- The case of the keywords is that of the statements in stored migrations.
+	UNION ALL SELECT 14, 'owner of', kind || ' ' || name, ARRAY[format('ALTER %s %s OWNER TO %s',
+			CASE WHEN datdba IS NULL THEN kind ELSE upper(kind) END, name, coalesce(datdba, owner)::regrole)]
 		FROM owned LEFT JOIN pg_database ON owner = 'pg_database_owner'::regrole AND datname = current_database()
 		WHERE (coalesce(datdba, owner)::regrole::text !~ '^pg_' OR kind ~ 'view') AND NOT (kind = 'sequence' AND name IN (SELECT name FROM sequences WHERE deptype IS NOT NULL))
 	UNION ALL SELECT 15, 'privileges of', format('%s on %s %s', grantee_name, kind, name), ARRAY[format('GRANT %s ON %s %s TO %s %s',
@@ -136,7 +141,8 @@ WITH schemas AS (
 			UNION ALL SELECT format('schema %I', nspname), 'pg_namespace', oid, 0 FROM schemas WHERE nspname <> 'public'
 		) commented (name, classoid, objoid, objsubid) JOIN pg_description USING (classoid, objoid, objsubid)
 )
-SELECT json_build_object('Kind', kind, 'Name', o.name, 'Statements', statements, 'IsAfterRows', rank >= 20, 'Table', definition, 'DropStatement', CASE
+SELECT json_build_object('Kind', kind, 'Name', o.name, 'Statements', statements, 'IsAfterRows', rank >= 20, 'Table', definition, 'Owner', json_build_object('TableName', s.table_name, 'ColumnName', s.attname), 'DropStatement', CASE
 	WHEN kind IN ('type', 'sequence', 'table', 'view', 'materialized view') THEN format('DROP %s IF EXISTS %s CASCADE', kind, o.name)
 	WHEN kind = 'foreign key' THEN regexp_replace(o.name, '^((?:"[^"]*")+|[^" ]+) ON (.*)$', 'ALTER TABLE IF EXISTS \2 DROP CONSTRAINT IF EXISTS \1') END)
-FROM objects o LEFT JOIN tables t ON kind = 'table' AND t.name = o.name ORDER BY rank, kind, o.name COLLATE "C", statements
+FROM objects o LEFT JOIN tables t ON kind = 'table' AND t.name = o.name LEFT JOIN sequences s ON kind IN ('sequence', 'identity') AND s.name = o.name
+ORDER BY rank, kind, o.name COLLATE "C", statements

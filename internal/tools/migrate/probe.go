@@ -145,7 +145,13 @@ func (p *prober) createObject(ctx context.Context, o *object) (refusal error) {
 			o.AcceptedStatement = statement
 			return refusal
 		}
-		if o.IsExisting = isDuplicate(err); o.IsExisting {
+		o.IsExisting = isDuplicate(err)
+		if o.Kind == "identity" && hasCode(err, pgerrcode.ObjectNotInPrerequisiteState) && p.err == nil {
+			var sequenceName string
+			sequenceName, p.err = queryTargetSequence(ctx, p.target, o)
+			o.IsExisting = sequenceName != ""
+		}
+		if o.IsExisting {
 			return err
 		}
 		refusal = cmp.Or(refusal, err)

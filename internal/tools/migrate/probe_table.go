@@ -23,7 +23,7 @@ func (p *prober) listVariants(c sourceColumn) (variants []columnVariant) {
 		if c.IsNotNull {
 			definition += " NOT NULL"
 		}
-		variants = append(variants, columnVariant{column{c.Name, typeName, c.Generation != ""}, definition, isCopied})
+		variants = append(variants, columnVariant{column{c.Name, typeName}, definition, isCopied})
 	}
 	collation := ""
 	if c.Collation != "" {
@@ -32,7 +32,7 @@ func (p *prober) listVariants(c sourceColumn) (variants []columnVariant) {
 	if c.Generation != "" {
 		addVariant(c.Type, fmt.Sprintf("%s GENERATED ALWAYS AS (%s) STORED", collation, c.Generation), false)
 	}
-	if c.Generation == "" || p.publishesGenerated && !c.IsVirtual {
+	if c.isPublished(p.publishesGenerated) {
 		addVariant(c.Type, collation, true)
 		addVariant(cmp.Or(c.BaseType, c.Type), "", true)
 		addVariant("text", "", true)

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pglogrepl"
@@ -31,6 +32,8 @@ type object struct {
 	DropStatement string
 	IsAfterRows   bool
 	Table         *table
+	// Owner is the column of a sequence, or empty. Its TableName is SQL.
+	Owner struct{ TableName, ColumnName string } `json:",omitzero"`
 	// AcceptedStatement is empty if the target refuses the object, or if it IsExisting there before the migration.
 	AcceptedStatement string
 	IsExisting        bool
@@ -55,6 +58,8 @@ type table struct {
 	Columns []column
 	// SnapshotPosition is 0 until the table is imported.
 	SnapshotPosition pglogrepl.LSN
+	// schemaDifferences describes how the definitions of the two databases differ after the cutover.
+	schemaDifferences []string
 }
 
 type sourceColumn struct {
@@ -67,23 +72,42 @@ type sourceColumn struct {
 
 // column is a column of the target.
 type column struct {
-	Name, Type          string
-	IsGeneratedInSource bool
+	Name, Type string
 }
 
 type member struct {
 	OID                uint32
 	Name               string
 	IsLeaf, IsUnlogged bool
-	// Condition selects the rows of a partition. With HasCollatedBounds it selects others in the target, which compares text by bytes.
+	// Condition selects the rows of a partition. With HasCollatedBounds it selects others in the target, which compares text by its bytes in UTF-8.
 	Condition         string
 	HasCollatedBounds bool
+	// ColumnNames is in the member's own order.
+	ColumnNames []string
 	// Both change when ALTER COLUMN TYPE rewrites the rows, which the source does not publish.
 	Filenode       uint32
 	ColumnVersions string
 	// Identity is the replica identity. NeedsFullIdentity is set if that does not give the table's Key.
 	Identity          string
 	NeedsFullIdentity bool
+}
+
+func (m member) hasIdentityIndex() bool { return strings.HasPrefix(m.Identity, "USING") }
+
+func (t *table) listMemberOIDs() (oids []uint32) {
+	for _, m := range t.Members {
+		oids = append(oids, m.OID)
+	}
+	return oids
+}
+
+// isPublished reports whether the source sends the values of a column.
+func (t *table) isPublished(columnName string, publishesGenerated bool) bool {
+	return slices.ContainsFunc(t.SourceColumns, func(c sourceColumn) bool { return c.Name == columnName && c.isPublished(publishesGenerated) })
+}
+
+func (c sourceColumn) isPublished(publishesGenerated bool) bool {
+	return c.Generation == "" || publishesGenerated && !c.IsVirtual
 }
 
 func formatColumnNames(columns []column, prefix string) string {
@@ -106,6 +130,13 @@ func (s *session) listTables() (tables []*table) {
 		}
 	}
 	return tables
+}
+
+func (s *session) getLatestSnapshotPosition() (position pglogrepl.LSN) {
+	for _, t := range s.listTables() {
+		position = max(position, t.SnapshotPosition)
+	}
+	return position
 }
 
 func (s *session) listTableNames() (names []string) {
@@ -174,7 +205,11 @@ func (s *session) checkSchemaUnchanged(ctx context.Context) error {
 		}
 		isCurrent[fingerprint] = true
 		for index := 0; o.Table != nil && index < len(o.Table.Members); index++ {
-			if before, after := original.Table.Members[index], o.Table.Members[index]; before.Filenode != after.Filenode && before.ColumnVersions != after.ColumnVersions {
+			before, after := original.Table.Members[index], o.Table.Members[index]
+			if before.ColumnNames != nil && !slices.Equal(before.ColumnNames, after.ColumnNames) {
+				return newSchemaChangeError("the columns of partition %s were altered", after.Name)
+			}
+			if before.Filenode != after.Filenode && before.ColumnVersions != after.ColumnVersions {
 				return newSchemaChangeError("a column of %s was altered, and its rows were rewritten", o)
 			}
 		}
@@ -184,7 +219,7 @@ func (s *session) checkSchemaUnchanged(ctx context.Context) error {
 			return newSchemaChangeError("%s was dropped", o)
 		}
 	}
-	return nil
+	return s.checkPublication(ctx)
 }
 
 func listColumnNames(columns []column) (names []string) {

@@ -3,30 +3,65 @@ package migrate
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
 )
 
 type sequenceValue struct {
-	name      string
 	lastValue int64
 	isCalled  bool
 }
 
+// sequencePairs has the names of each sequence in both databases, at the same index.
+type sequencePairs struct{ sourceNames, targetNames []string }
+
+// targetSequenceQuery takes the name, the table and the column of a sequence in the source. A table that the user has
+// created in the target may have its own sequence.
+const targetSequenceQuery = `SELECT coalesce(
+	(SELECT pg_get_serial_sequence($2::text, attname::text) FROM pg_attribute
+		WHERE attrelid = to_regclass($2::text) AND attname = $3::text AND (attidentity <> '' OR to_regclass($1::text) IS NULL)),
+	(SELECT seqrelid::regclass::text FROM pg_sequence WHERE seqrelid = to_regclass($1::text)), '')`
+
+func (o *object) isSequence() bool { return o.Kind == "sequence" || o.Kind == "identity" }
+
+// queryTargetSequence returns "" if the target has no sequence for o.
+func queryTargetSequence(ctx context.Context, target *pgx.Conn, o *object) (string, error) {
+	tableName := pgtype.Text{String: o.Owner.TableName, Valid: o.Owner.TableName != ""}
+	return queryValue[string](ctx, target, targetSequenceQuery, o.Name, tableName, o.Owner.ColumnName)
+}
+
+// listSequences returns those that are in both databases at present.
+func (s *session) listSequences(ctx context.Context) (pairs sequencePairs, err error) {
+	objects, err := s.listSourceObjects(ctx)
+	if err != nil {
+		return pairs, err
+	}
+	for _, o := range slices.DeleteFunc(objects, func(o *object) bool { return !o.isSequence() }) {
+		targetName, err := queryTargetSequence(ctx, s.target, o)
+		if err != nil {
+			return pairs, err
+		} else if targetName != "" {
+			pairs.sourceNames, pairs.targetNames = append(pairs.sourceNames, o.Name), append(pairs.targetNames, targetName)
+		}
+	}
+	return pairs, nil
+}
+
 func (s *session) listSequenceNames() (names []string) {
 	for _, o := range s.objects {
-		if (o.Kind == "sequence" || o.Kind == "identity") && o.isInTarget() {
+		if o.isSequence() && o.isInTarget() {
 			names = append(names, o.Name)
 		}
 	}
 	return names
 }
 
-func (s *session) readSequences(ctx context.Context, connection *pgx.Conn) ([]sequenceValue, error) {
-	names, queries := s.listSequenceNames(), &pgx.Batch{}
+func readSequences(ctx context.Context, connection *pgx.Conn, names []string) ([]sequenceValue, error) {
+	queries := &pgx.Batch{}
 	values := make([]sequenceValue, len(names))
 	for index, name := range names {
-		values[index].name = name
 		queries.Queue("SELECT last_value, is_called FROM " + name).QueryRow(func(result pgx.Row) error {
 			return result.Scan(&values[index].lastValue, &values[index].isCalled)
 		})
@@ -36,15 +71,19 @@ func (s *session) readSequences(ctx context.Context, connection *pgx.Conn) ([]se
 
 // copySequences leaves the cutover only those that advance later, since each setval changes the target's catalog.
 func (s *session) copySequences(ctx context.Context) error {
-	values, err := s.readSequences(ctx, s.source)
+	pairs, err := s.listSequences(ctx)
 	if err != nil {
 		return err
 	}
-	return s.writeSequences(ctx, s.target, values)
+	values, err := readSequences(ctx, s.source, pairs.sourceNames)
+	if err != nil {
+		return err
+	}
+	return writeSequences(ctx, s.target, pairs.targetNames, values)
 }
 
-func (s *session) writeSequences(ctx context.Context, connection *pgx.Conn, values []sequenceValue) error {
-	currentValues, err := s.readSequences(ctx, connection)
+func writeSequences(ctx context.Context, connection *pgx.Conn, names []string, values []sequenceValue) error {
+	currentValues, err := readSequences(ctx, connection, names)
 	if err != nil {
 		return err
 	}
@@ -52,8 +91,8 @@ func (s *session) writeSequences(ctx context.Context, connection *pgx.Conn, valu
 		if value == currentValues[index] {
 			continue
 		}
-		if err := executeStatement(ctx, connection, "SELECT setval($1::text::regclass, $2, $3)", value.name, value.lastValue, value.isCalled); err != nil {
-			return fmt.Errorf("set sequence %s: %w", value.name, err)
+		if err := executeStatement(ctx, connection, "SELECT setval($1::text::regclass, $2, $3)", names[index], value.lastValue, value.isCalled); err != nil {
+			return fmt.Errorf("set sequence %s: %w", names[index], err)
 		}
 	}
 	return nil

@@ -138,12 +138,8 @@ func (s *snapshot) planScan(ctx context.Context, t *table) (scan tableScan, err 
 
 // checkScan follows the reads of t. A snapshot that precedes a TRUNCATE sees no rows, but still sees the old file in pg_class.
 func (s *snapshot) checkScan(ctx context.Context, t *table) error {
-	var oids []uint32
-	for _, m := range t.Members {
-		oids = append(oids, m.OID)
-	}
 	return s.withConnection(ctx, func(connection *pgx.Conn) error {
-		isRewritten, err := queryValue[bool](ctx, connection, "SELECT EXISTS (SELECT FROM pg_class WHERE oid = ANY ($1) AND relfilenode <> pg_relation_filenode(oid))", oids)
+		isRewritten, err := queryValue[bool](ctx, connection, "SELECT EXISTS (SELECT FROM pg_class WHERE oid = ANY ($1) AND relfilenode <> pg_relation_filenode(oid))", t.listMemberOIDs())
 		if isRewritten {
 			return errRewritten
 		}

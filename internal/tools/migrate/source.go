@@ -141,15 +141,52 @@ func (s *session) restoreIdentities(ctx context.Context) (err error) {
 	return err
 }
 
-// checkSlot fails if the slot cannot send all that the target lacks.
-func (s *session) checkSlot(ctx context.Context) error {
-	const advice = "so changes are lost to the migration. Run 'ordex migrate cancel' and start again"
-	confirmedPosition, err := queryValue[pglogrepl.LSN](ctx, s.source, slotPositionQuery, s.state.name)
+func newLostChangesError(format string, arguments ...any) error {
+	return fmt.Errorf("%s, so changes are lost to the migration. Run 'ordex migrate cancel' and start again", fmt.Sprintf(format, arguments...))
+}
+
+func newOtherHistoryError(position pglogrepl.LSN) error {
+	return newLostChangesError("the source has returned to a state before %s, which Ordex has already reached", position)
+}
+
+// checkSlot returns the slot's confirmed position, and fails if it cannot send all that the target lacks.
+func (s *session) checkSlot(ctx context.Context) (confirmedPosition pglogrepl.LSN, err error) {
+	confirmedPosition, err = queryValue[pglogrepl.LSN](ctx, s.source, slotPositionQuery, s.state.name)
 	if errors.Is(err, pgx.ErrNoRows) {
-		return fmt.Errorf("slot %s of the source was dropped or has lost its WAL, %s", s.state.name, advice)
+		return 0, newLostChangesError("slot %s of the source was dropped or has lost its WAL", s.state.name)
+	} else if err != nil {
+		return 0, err
+	} else if confirmedPosition > s.state.appliedPosition {
+		return 0, newLostChangesError("slot %s is at %s, but the target at %s", s.state.name, confirmedPosition, s.state.appliedPosition)
 	}
-	if confirmedPosition > s.state.appliedPosition {
-		return fmt.Errorf("slot %s is at %s, but the target at %s, %s", s.state.name, confirmedPosition, s.state.appliedPosition, advice)
+	endPosition, err := queryValue[pglogrepl.LSN](ctx, s.source, "SELECT pg_current_wal_lsn()::text")
+	if targetPosition := max(s.state.appliedPosition, s.getLatestSnapshotPosition()); err == nil && endPosition < targetPosition {
+		return 0, newOtherHistoryError(targetPosition)
+	}
+	return confirmedPosition, err
+}
+
+// emitMarker returns a position after all transactions that have committed. Its own commit flushes any asynchronous one.
+func (s *session) emitMarker(ctx context.Context) (pglogrepl.LSN, error) {
+	position, err := queryValue[pglogrepl.LSN](ctx, s.source, "SELECT pg_logical_emit_message(true, 'ordex migrate', '')::text")
+	if err == nil && position <= s.state.appliedPosition {
+		return 0, newOtherHistoryError(s.state.appliedPosition)
+	}
+	return position, err
+}
+
+// publicationVersionQuery gives row versions, which also show a change that was undone.
+const publicationVersionQuery = `SELECT concat_ws(' ', p.oid, p.xmin, (SELECT count(*) || ' ' || string_agg(DISTINCT xmin::text, ' ') FROM pg_publication_rel WHERE prpubid = p.oid))
+	FROM pg_publication p WHERE pubname = $1`
+
+// checkPublication is needed since the source silently skips the changes that it does not publish at their time.
+func (s *session) checkPublication(ctx context.Context) error {
+	if s.state.appliedPosition == 0 {
+		return nil
+	}
+	version, err := queryValue[string](ctx, s.source, publicationVersionQuery, s.state.name)
+	if errors.Is(err, pgx.ErrNoRows) || err == nil && s.state.publicationVersion != "" && version != s.state.publicationVersion {
+		return newLostChangesError("publication %s of the source was dropped or altered", s.state.name)
 	}
 	return err
 }

@@ -11,39 +11,52 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jackc/pglogrepl"
-
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/tools/importer"
 )
 
 // Start begins or resumes a migration, and returns after its cutover. It retries transient errors without a limit.
 func Start(ctx context.Context, options Options, skipsUnsupported bool) error {
+	hasFollowed := false
 	return options.runAttempts(ctx, math.MaxInt, func(s *session) error {
 		err := s.loadState(ctx, "")
 		if errors.Is(err, errNoMigration) {
 			err = s.createMigration(ctx, skipsUnsupported)
 		}
-		if err != nil || s.state.phase == phaseFinished {
+		if err != nil {
 			return err
 		}
-		if err := s.acquireStartLock(ctx); err != nil {
+		if !s.state.isAfterCutover() {
+			hasFollowed, err = true, s.resumeMigration(ctx)
+		}
+		if err != nil && !s.state.isAfterCutover() {
 			return err
 		}
-		if err := s.loadMigration(ctx, "FOR UPDATE"); err != nil {
-			return err
+		if hasFollowed && s.state.phase == phaseReturned {
+			return nil
 		}
-		if err := s.checkSchemaUnchanged(ctx); err != nil {
-			return err
-		}
-		if err = s.runPhases(ctx); err != nil && !isTransient(err) {
-			// A schema change is the clearest explanation of any error.
-			if cause := s.checkSchemaUnchanged(ctx); errors.Is(cause, errSchemaChanged) {
-				return cause
-			}
-		}
-		return err
+		return s.checkCutoverCurrent(ctx)
 	})
+}
+
+func (s *session) resumeMigration(ctx context.Context) error {
+	if err := s.acquireStartLock(ctx); err != nil {
+		return err
+	}
+	if err := s.loadMigration(ctx, "FOR UPDATE"); err != nil {
+		return err
+	}
+	if err := s.checkSchemaUnchanged(ctx); err != nil {
+		return s.explainByCutover(ctx, err)
+	}
+	err := s.runPhases(ctx)
+	if err != nil && !isTransient(err) {
+		// A schema change is the clearest explanation of any error.
+		if cause := s.checkSchemaUnchanged(ctx); errors.Is(cause, errSchemaChanged) {
+			return cause
+		}
+	}
+	return err
 }
 
 func (s *session) createMigration(ctx context.Context, skipsUnsupported bool) error {
@@ -68,7 +81,7 @@ func (s *session) createMigration(ctx context.Context, skipsUnsupported bool) er
 }
 
 func (s *session) runPhases(ctx context.Context) (err error) {
-	for err == nil && s.state.phase != phaseFinished {
+	for err == nil && !s.state.isAfterCutover() {
 		switch {
 		case s.state.phase == phaseCopying:
 			err = s.copyTables(ctx)
@@ -88,11 +101,7 @@ func (s *session) runPhases(ctx context.Context) (err error) {
 
 // alignTables brings all tables to the latest snapshot, and then creates the objects that need their rows.
 func (s *session) alignTables(ctx context.Context) error {
-	var latestPosition pglogrepl.LSN
-	for _, t := range s.listTables() {
-		latestPosition = max(latestPosition, t.SnapshotPosition)
-	}
-	if s.state.appliedPosition < latestPosition {
+	if latestPosition := s.getLatestSnapshotPosition(); s.state.appliedPosition < latestPosition {
 		s.reportProgress("Applying the changes between the snapshots of the tables")
 		return s.followSource(ctx, latestPosition)
 	}
@@ -174,7 +183,7 @@ func (s *session) pauseForVerify(ctx context.Context) error {
 func (s *session) waitForStart(ctx context.Context, isReached func() bool) error {
 	runningTime := time.Now()
 	return s.waitUntil(ctx, func() (string, error) {
-		if err := s.loadState(ctx, ""); err != nil || s.state.phase == phaseFinished || s.state.phase == phaseFollowing && isReached() {
+		if err := s.loadState(ctx, ""); err != nil || s.state.isAfterCutover() || s.state.phase == phaseFollowing && isReached() {
 			return "", err
 		}
 		isRunning, err := s.isLocked(ctx, startLock)
@@ -187,7 +196,7 @@ func (s *session) waitForStart(ctx context.Context, isReached func() bool) error
 	})
 }
 
-// Cancel abandons a migration before its cutover. It restores the source, and drops the relations and types that Start has created.
+// Cancel abandons a migration before its cutover, or after its failback. It restores the source, and drops the relations and types that Start has created.
 func Cancel(ctx context.Context, options Options) error {
 	return options.runAttempts(ctx, maxAttemptCount, func(s *session) error {
 		if err := s.loadMigration(ctx, ""); err != nil {
@@ -202,7 +211,7 @@ func Cancel(ctx context.Context, options Options) error {
 		if s.state.phase == phaseFinished {
 			return errors.New("the cutover is complete, so the target may have the only copy of later writes")
 		}
-		if err := cmp.Or(s.dropPublication(ctx), s.restoreIdentities(ctx), s.dropFailback(ctx)); err != nil {
+		if err := cmp.Or(s.dropPublication(ctx), s.restoreIdentities(ctx), s.dropFailback(ctx), s.dropFence(ctx)); err != nil {
 			return err
 		}
 		for _, t := range s.listTables() {

@@ -21,14 +21,20 @@ const (
 	namePrefix  = "ordex_migration_"
 
 	createStateTables = `CREATE SCHEMA ordex_migration;
-		CREATE TABLE ordex_migration.state (format int PRIMARY KEY, name text, phase text, applied_position bigint, changed_position bigint, stop_position bigint);
+		CREATE TABLE ordex_migration.state (format int PRIMARY KEY, name text, phase text, applied_position bigint, changed_position bigint, stop_position bigint,
+			last_commit_position bigint DEFAULT 0, last_commit_time bigint DEFAULT 0, publication_version text DEFAULT '');
 		CREATE TABLE ordex_migration.objects (index int PRIMARY KEY, definition text)`
+	// addStateColumns completes the state of a migration that release 0.4 has started.
+	addStateColumns = `ALTER TABLE ordex_migration.state ADD IF NOT EXISTS last_commit_position bigint DEFAULT 0,
+		ADD IF NOT EXISTS last_commit_time bigint DEFAULT 0, ADD IF NOT EXISTS publication_version text DEFAULT ''`
 
 	phaseCopying = "copying"
 	// In phaseAligning, the tables are at different snapshots, or their foreign keys are being validated.
 	phaseAligning  = "aligning"
 	phaseFollowing = "following"
 	phaseFinished  = "finished"
+	// In phaseReturned, a failback has found all the target's rows in the source.
+	phaseReturned = "returned"
 )
 
 var (
@@ -44,7 +50,19 @@ type state struct {
 	appliedPosition, changedPosition pglogrepl.LSN
 	// stopPosition, unless 0, is where Start pauses until Verify has opened its snapshots.
 	stopPosition pglogrepl.LSN
+	// lastCommit is the last transaction that the slot has sent before appliedPosition. It is zero if that is unknown.
+	lastCommit commit
+	// publicationVersion is the result of publicationVersionQuery when the slot was created, or "" if that is unknown.
+	publicationVersion string
 }
+
+// commit identifies a transaction among all histories of the source.
+type commit struct {
+	position         pglogrepl.LSN
+	unixMicroseconds int64
+}
+
+func (s state) isAfterCutover() bool { return s.phase == phaseFinished || s.phase == phaseReturned }
 
 // insertState follows createStateTables in its transaction.
 func (s *session) insertState(ctx context.Context) error {
@@ -63,8 +81,16 @@ func (s *session) insertState(ctx context.Context) error {
 // loadState reads the state with lockingClause. FOR UPDATE waits for a commit whose outcome is unknown.
 func (s *session) loadState(ctx context.Context, lockingClause string) error {
 	var format int
-	err := s.target.QueryRow(ctx, "SELECT * FROM ordex_migration.state "+lockingClause).Scan(&format, &s.state.name, &s.state.phase,
-		(*uint64)(&s.state.appliedPosition), (*uint64)(&s.state.changedPosition), (*uint64)(&s.state.stopPosition))
+	err := s.target.QueryRow(ctx, `SELECT format, name, phase, applied_position, changed_position, stop_position,
+		last_commit_position, last_commit_time, publication_version FROM ordex_migration.state `+lockingClause).Scan(&format, &s.state.name, &s.state.phase,
+		(*uint64)(&s.state.appliedPosition), (*uint64)(&s.state.changedPosition), (*uint64)(&s.state.stopPosition),
+		(*uint64)(&s.state.lastCommit.position), &s.state.lastCommit.unixMicroseconds, &s.state.publicationVersion)
+	if hasCode(err, pgerrcode.UndefinedColumn) && lockingClause == "" {
+		if err := executeStatement(ctx, s.target, addStateColumns); err != nil {
+			return err
+		}
+		return s.loadState(ctx, "FOR UPDATE")
+	}
 	if code := sqlclient.GetSQLState(err); code == pgerrcode.UndefinedTable || code == pgerrcode.InvalidSchemaName {
 		return errNoMigration
 	}
@@ -85,10 +111,12 @@ func (s *session) loadMigration(ctx context.Context, lockingClause string) (err 
 
 // replaceState fails with errStateChanged unless the stored state is s.state. It runs in the caller's transaction.
 func (s *session) replaceState(ctx context.Context, next state) error {
-	tag, err := s.target.Exec(ctx, `UPDATE ordex_migration.state SET phase = $1, applied_position = $2, changed_position = $3, stop_position = $4
+	tag, err := s.target.Exec(ctx, `UPDATE ordex_migration.state SET phase = $1, applied_position = $2, changed_position = $3, stop_position = $4,
+			last_commit_position = $10, last_commit_time = $11, publication_version = $12
 		WHERE format = $5 AND name = $6 AND phase = $7 AND applied_position = $8 AND stop_position = $9`,
 		next.phase, int64(next.appliedPosition), int64(next.changedPosition), int64(next.stopPosition),
-		stateFormat, s.state.name, s.state.phase, int64(s.state.appliedPosition), int64(s.state.stopPosition))
+		stateFormat, s.state.name, s.state.phase, int64(s.state.appliedPosition), int64(s.state.stopPosition),
+		int64(next.lastCommit.position), next.lastCommit.unixMicroseconds, next.publicationVersion)
 	if err == nil && tag.RowsAffected() != 1 {
 		return errStateChanged
 	}

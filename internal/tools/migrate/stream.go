@@ -41,7 +41,8 @@ func (s *session) runStream(ctx context.Context, stopPosition pglogrepl.LSN) err
 	if err := s.releaseSlot(ctx); err != nil {
 		return err
 	}
-	if err := s.checkSlot(ctx); err != nil {
+	confirmedPosition, err := s.checkSlot(ctx)
+	if err != nil {
 		return err
 	}
 	connection, err := s.connectForReplication(ctx)
@@ -49,7 +50,7 @@ func (s *session) runStream(ctx context.Context, stopPosition pglogrepl.LSN) err
 		return err
 	}
 	defer connection.Close(ctx)
-	err = pglogrepl.StartReplication(ctx, connection, s.state.name, s.state.appliedPosition,
+	err = pglogrepl.StartReplication(ctx, connection, s.state.name, confirmedPosition,
 		pglogrepl.StartReplicationOptions{PluginArgs: []string{"proto_version '1'", "publication_names '" + s.state.name + "'"}})
 	if err != nil {
 		return err
@@ -59,8 +60,8 @@ func (s *session) runStream(ctx context.Context, stopPosition pglogrepl.LSN) err
 	}
 	messages, batches := make(chan []byte, messageQueueLength), make(chan *batch)
 	progress := &streamProgress{}
-	progress.position.Store(uint64(s.state.appliedPosition))
-	d := newDecoder(s, stopPosition, batches, progress)
+	progress.position.Store(uint64(confirmedPosition))
+	d := newDecoder(*s, confirmedPosition, stopPosition, batches, progress)
 	group, groupContext := errgroup.WithContext(ctx)
 	// Canceling a statement would close its connection, so statements get ctx.
 	group.Go(func() error { return receiveMessages(groupContext, connection, messages, progress) })

@@ -2,10 +2,13 @@ package migrate
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
 )
 
 func TestTruncationSurvivesLostCommitsAndVerify(t *testing.T) {
@@ -44,4 +47,36 @@ func TestPartitionsAreDetachedAndTruncated(t *testing.T) {
 	f.source.MustRun("TRUNCATE words_low")
 	assert.ErrorContains(t, start.wait(), "public.words_low, whose bounds need a collation")
 	f.target.Expect("SELECT count(*) FROM words", "3")
+}
+
+func TestTruncationKeepsReferencingRows(t *testing.T) {
+	f := newFixture(t, smallSchema+"; CREATE TABLE lines (order_id int CONSTRAINT lines_order REFERENCES orders ON DELETE CASCADE); INSERT INTO lines VALUES (1)")
+	f.startFollowing()
+	f.source.MustRun(`ALTER TABLE lines DROP CONSTRAINT lines_order; TRUNCATE orders, log; INSERT INTO orders VALUES (1);
+		ALTER TABLE lines ADD CONSTRAINT lines_order FOREIGN KEY (order_id) REFERENCES orders ON DELETE CASCADE`)
+	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+	f.assertEqualResults("TABLE lines", "TABLE orders", "TABLE log")
+}
+
+func TestPartitionBoundsInOtherEncodingAreNotEvaluated(t *testing.T) {
+	f := newFixture(t, "CREATE DATABASE shop TEMPLATE template0 ENCODING 'WIN1251'")
+	f.options.SourceDSN = strings.Replace(f.options.SourceDSN, "/postgres?", "/shop?", 1)
+	f.source = sqltest.Connect(t, f.options.SourceDSN)
+	f.source.MustRun(`CREATE TABLE words (word text) PARTITION BY RANGE (word); CREATE TABLE words_high PARTITION OF words FOR VALUES FROM (U&'\043C') TO (MAXVALUE);
+		CREATE TABLE words_low PARTITION OF words DEFAULT; INSERT INTO words VALUES (U&'\0451')`)
+	start := f.startFollowing()
+	f.source.MustRun("TRUNCATE words_high")
+	assert.ErrorContains(t, start.wait(), "whose bounds need a collation or an encoding")
+	f.target.Expect("SELECT count(*) FROM words", "1")
+}
+
+func TestTemporarilyRenamedColumnsKeepTheirValues(t *testing.T) {
+	f := newFixture(t, "CREATE TABLE pairs (id int PRIMARY KEY, a text, b text)")
+	f.startFollowing()
+	const swapNames = "ALTER TABLE pairs RENAME a TO c; ALTER TABLE pairs RENAME b TO a; ALTER TABLE pairs RENAME c TO b;"
+	f.source.MustRun(swapNames + "INSERT INTO pairs VALUES (1, 'a', 'b');" + swapNames)
+	f.target.WaitUntil("SELECT count(*) FROM pairs", "1")
+	f.source.MustRun("ALTER TABLE pairs RENAME a TO c; INSERT INTO pairs VALUES (2, 'a', 'b'); ALTER TABLE pairs RENAME c TO a")
+	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+	f.assertEqualResults("TABLE pairs")
 }

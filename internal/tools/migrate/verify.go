@@ -22,22 +22,60 @@ type TableResult struct {
 
 // Verify compares all rows. While Start runs, it compares snapshots with the same transactions, so the source may be written meanwhile.
 func Verify(ctx context.Context, options Options) (results []TableResult, err error) {
+	resultsByName := map[string]*TableResult{}
 	err = options.runAttempts(ctx, maxAttemptCount, func(s *session) (err error) {
 		if err := s.loadMigration(ctx, ""); err != nil {
 			return err
 		}
-		if err := s.checkSchemaUnchanged(ctx); err != nil && s.state.phase != phaseFinished {
-			return err
+		if !s.state.isAfterCutover() {
+			if err := s.checkSchemaUnchanged(ctx); err != nil && !errors.Is(s.explainByCutover(ctx, err), errStateChanged) {
+				return err
+			}
 		}
-		if results == nil {
-			results = make([]TableResult, len(s.listTables()))
+		tables := s.listTables()
+		if s.state.isAfterCutover() {
+			if tables, err = s.listCurrentTables(ctx, true); err != nil {
+				return err
+			}
 		}
-		for err == nil && slices.ContainsFunc(results, func(result TableResult) bool { return result.Name == "" }) {
-			err = s.compareTables(ctx, results)
-		}
+		results, err = s.compareAllTables(ctx, tables, resultsByName)
 		return err
 	})
 	return results, err
+}
+
+// compareAllTables adds to resultsByName, which keeps the work of a failed attempt.
+func (s *session) compareAllTables(ctx context.Context, tables []*table, resultsByName map[string]*TableResult) (results []TableResult, err error) {
+	for {
+		pending := slices.DeleteFunc(slices.Clone(tables), func(t *table) bool { return resultsByName[t.Name] != nil })
+		if len(pending) == 0 {
+			break
+		}
+		pendingResults := make([]*TableResult, len(pending))
+		err := s.compareTables(ctx, pending, pendingResults)
+		for index, t := range pending {
+			resultsByName[t.Name] = pendingResults[index]
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	results = make([]TableResult, len(tables))
+	for index, t := range tables {
+		results[index] = *resultsByName[t.Name]
+	}
+	return results, nil
+}
+
+// findDifference describes one difference of tables, or returns "" if they are equal.
+func (s *session) findDifference(ctx context.Context, tables []*table) (string, error) {
+	results, err := s.compareAllTables(ctx, tables, map[string]*TableResult{})
+	for _, result := range results {
+		if len(result.Differences) > 0 {
+			return "table " + result.Name + ": " + result.Differences[0], nil
+		}
+	}
+	return "", err
 }
 
 func (s *session) openSnapshots(ctx context.Context, c *comparer) error {
@@ -100,10 +138,11 @@ func (s *session) pauseAtSnapshot(ctx context.Context) (source *snapshot, err er
 }
 
 func (s *session) openCurrentSnapshot(ctx context.Context) (*snapshot, error) {
-	s.reportProgress("'ordex migrate start' is not running, so writes that have not arrived appear as differences")
 	hasFailback, err := s.hasFailback(ctx)
-	if hasFailback {
+	if hasFailback && s.state.isAfterCutover() {
 		err = s.waitForSubscription(ctx)
+	} else {
+		s.reportProgress("'ordex migrate start' is not running, so writes that have not arrived appear as differences")
 	}
 	if err != nil {
 		return nil, err
@@ -119,8 +158,8 @@ func (s *session) openCurrentSnapshot(ctx context.Context) (*snapshot, error) {
 	return source, cmp.Or(err, executeStatement(ctx, s.source, "COMMIT"))
 }
 
-// compareTables sets the results that are still empty, except those of the tables that need another snapshot.
-func (s *session) compareTables(ctx context.Context, results []TableResult) error {
+// compareTables sets the result of each table, except of those that need another snapshot.
+func (s *session) compareTables(ctx context.Context, tables []*table, results []*TableResult) error {
 	c := &comparer{}
 	err := s.openSnapshots(ctx, c)
 	defer c.source.close(ctx)
@@ -130,10 +169,7 @@ func (s *session) compareTables(ctx context.Context, results []TableResult) erro
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(s.getConnectionCount())
-	for index, t := range s.listTables() {
-		if results[index].Name != "" {
-			continue
-		}
+	for index, t := range tables {
 		group.Go(func() error {
 			switch result, err := c.compareTable(groupContext, t); {
 			case errors.Is(err, errRewritten):
@@ -141,7 +177,7 @@ func (s *session) compareTables(ctx context.Context, results []TableResult) erro
 			case err != nil:
 				return fmt.Errorf("compare table %s: %w", t.Name, err)
 			default:
-				results[index] = result
+				results[index] = &result
 				s.reportProgress("Compared %s: %d rows", t.Name, result.SourceRowCount)
 			}
 			return nil
@@ -152,9 +188,9 @@ func (s *session) compareTables(ctx context.Context, results []TableResult) erro
 	}
 	// If Start has connected meanwhile, the differences may be only its lag.
 	isRunning, err := s.isLocked(ctx, startLock)
-	for index := range results {
-		if isRunning && len(results[index].Differences) > 0 {
-			results[index] = TableResult{}
+	for index, result := range results {
+		if isRunning && result != nil && len(result.Differences) > 0 {
+			results[index] = nil
 		}
 	}
 	return err

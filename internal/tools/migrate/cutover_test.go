@@ -1,0 +1,154 @@
+package migrate
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
+	"ordex.invalid/ordex.git/internal/testing/postgres"
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
+)
+
+// copyAndStop leaves a migration whose Start is not running.
+func (f *fixture) copyAndStop() {
+	require.ErrorIs(f.t, f.startUntil(f.options, "The copy is complete").stop(), context.Canceled)
+}
+
+func TestSourceRefusesWritesAfterCutover(t *testing.T) {
+	f := newFixture(t, smallSchema+`; CREATE TABLE events (id int) PARTITION BY LIST (id); CREATE TABLE events_other PARTITION OF events DEFAULT;
+		PREPARE add_line AS INSERT INTO log VALUES ('b'); EXECUTE add_line`)
+	start := f.startFollowing()
+	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+	require.NoError(t, start.wait())
+	for _, statement := range []string{"EXECUTE add_line", "UPDATE orders SET total = 0", "DELETE FROM log", "TRUNCATE orders", "INSERT INTO events VALUES (1)",
+		"INSERT INTO events_other VALUES (1)", "COPY log FROM '/dev/null'", "SET LOCAL session_replication_role = replica; DELETE FROM orders"} {
+		assert.Contains(t, f.source.Run(statement), "ERROR 25006", statement)
+	}
+	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+
+	f.source.MustRun("DROP SCHEMA " + f.target.MustRun("SELECT replace(name, 'migration', 'cutover') FROM ordex_migration.state") + " CASCADE; DELETE FROM log")
+	assert.ErrorContains(t, Cutover(f.ctx, f.options, 0, ""), "has been writable since")
+	assert.ErrorContains(t, Start(f.ctx, f.options, false), "has been writable since")
+}
+
+func TestFailedCutoverLeavesSourceWritable(t *testing.T) {
+	f := newFixture(t, smallSchema)
+	f.startFollowing()
+	// The lock stops the cutover after it has created the fence.
+	blocker := sqltest.Connect(t, f.options.SourceDSN)
+	blocker.MustRun("BEGIN; LOCK orders IN SHARE UPDATE EXCLUSIVE MODE")
+	ctx, cancel := context.WithCancel(f.ctx)
+	result := make(chan error, 1)
+	go func() { result <- Cutover(ctx, f.options, 0, "") }()
+	f.source.WaitUntil("SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query ~ 'refuse_write'", "1")
+	f.target.MustRun("BEGIN; SELECT FROM ordex_migration.state FOR UPDATE")
+	blocker.MustRun("COMMIT")
+	f.source.WaitUntil("SELECT count(*) FROM pg_trigger", "2")
+	cancel()
+	f.target.MustRun("COMMIT")
+	require.ErrorIs(t, <-result, context.Canceled)
+	f.source.Expect("DELETE FROM log", "DELETE 2")
+}
+
+func TestChangeOfPublicationStopsMigration(t *testing.T) {
+	for name, script := range map[string]string{
+		"dropped":   "DROP PUBLICATION @; DELETE FROM log",
+		"recreated": "DROP PUBLICATION @; DELETE FROM log; CREATE PUBLICATION @ FOR TABLE orders, log",
+		"options":   "ALTER PUBLICATION @ SET (publish = 'insert'); DELETE FROM log; ALTER PUBLICATION @ SET (publish = 'insert, update, delete, truncate')",
+		"tables":    "ALTER PUBLICATION @ DROP TABLE log; DELETE FROM log; ALTER PUBLICATION @ ADD TABLE log",
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, smallSchema)
+			f.startFollowing()
+			f.source.MustRun(strings.ReplaceAll(script, "@", f.source.MustRun("SELECT pubname FROM pg_publication")))
+			assert.ErrorContains(t, Cutover(f.ctx, f.options, 0, ""), "was dropped or altered")
+		})
+	}
+}
+
+func TestSourceWithOtherHistoryIsRefused(t *testing.T) {
+	t.Parallel()
+	if _, err := postgres.FindBinaryDirectory(); err != nil && os.Getenv("CI") == "" {
+		t.Skip(err)
+	}
+	// The server's user cannot enter t.TempDir.
+	directory, err := os.MkdirTemp("", "ordex-source-")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(directory) })
+	startServer := func() *postgres.Server {
+		server, err := postgres.Start(t.Context(), postgres.Options{Settings: sourceServerSettings, Directory: directory})
+		require.NoError(t, err)
+		t.Cleanup(server.Stop)
+		return server
+	}
+	server := startServer()
+	f := newFixtureWithSource(t, server.DSN, smallSchema)
+	restartServer := func(copyArguments ...string) {
+		f.source.MustRun("CHECKPOINT")
+		server.Stop()
+		require.NoError(t, os.RemoveAll(copyArguments[1]))
+		require.NoError(t, exec.Command("cp", "-a", copyArguments[0], copyArguments[1]).Run())
+		server = startServer()
+		f.options.SourceDSN, f.source = server.DSN, sqltest.Connect(t, server.DSN)
+	}
+	dataPath, snapshotPath := filepath.Join(directory, "data"), filepath.Join(directory, "snapshot")
+	f.copyAndStop()
+	restartServer(dataPath, snapshotPath)
+	start := f.startFollowing()
+	f.source.MustRun("INSERT INTO log SELECT generate_series(1, 20000)")
+	f.target.WaitUntil("SELECT count(*) FROM log", "20002")
+	require.ErrorIs(t, start.stop(), context.Canceled)
+
+	restartServer(snapshotPath, dataPath)
+	f.source.MustRun("DELETE FROM orders")
+	const message = "the source has returned to a state before"
+	require.ErrorContains(t, Cutover(f.ctx, f.options, 0, ""), message)
+	require.ErrorContains(t, Start(f.ctx, f.options, false), message)
+	// The new history overtakes the old one.
+	f.source.MustRun("INSERT INTO log SELECT generate_series(1, 100000)")
+	require.ErrorContains(t, Start(f.ctx, f.options, false), message)
+}
+
+func TestMigrationOfVersion4IsResumed(t *testing.T) {
+	f := newFixture(t, smallSchema)
+	start := exec.CommandContext(f.ctx, clustertest.BuildRelease(t, clustertest.Version4Commit), "migrate", "start", "--source", f.options.SourceDSN, "--dsn", f.options.TargetDSNs[0])
+	require.NoError(t, start.Start())
+	f.target.WaitUntil("SELECT count(*) FROM pg_namespace WHERE nspname = 'ordex_migration'", "1")
+	f.target.WaitUntil("SELECT phase FROM ordex_migration.state", phaseFollowing)
+	require.NoError(t, start.Process.Kill())
+	require.Error(t, start.Wait())
+	f.source.MustRun("DELETE FROM log; INSERT INTO orders (total) VALUES (0)")
+	f.startFollowing()
+	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+	f.assertEqualResults("TABLE log", "TABLE orders", "SELECT nextval('orders_id_seq')")
+}
+
+func TestExistingTablesGetSequenceValues(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE old_events (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY); ALTER TABLE old_events RENAME TO events;
+		CREATE TABLE orders (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY)`)
+	f.target.MustRun("CREATE TABLE events (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY); CREATE TABLE orders (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY)")
+	assert.NotContains(t, strings.Join(f.listFindings(), "\n"), SeverityUnsupported)
+	f.startFollowing()
+	f.source.MustRun("INSERT INTO events DEFAULT VALUES; INSERT INTO orders DEFAULT VALUES")
+	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+	f.target.Expect("INSERT INTO events DEFAULT VALUES; INSERT INTO orders DEFAULT VALUES; SELECT max(events.id), max(orders.id) FROM events, orders", "INSERT 0 1\nINSERT 0 1\n2|2")
+}
+
+func TestSettingsOfURLAreOverriddenInAnyCase(t *testing.T) {
+	t.Parallel()
+	dsn := clustertest.StartPostgres(t, sourceServerSettings...).DSN + "&TimeZone=Asia/Shanghai&DateStyle=German"
+	connection, err := connect(t.Context(), dsn)
+	require.NoError(t, err)
+	defer connection.Close(t.Context())
+	assert.NotContains(t, connection.Config().RuntimeParams, "TimeZone")
+	text, err := queryValue[string](t.Context(), connection, "SELECT to_timestamp(0)::text")
+	require.NoError(t, err)
+	assert.Equal(t, "1970-01-01 00:00:00+00", text)
+}
