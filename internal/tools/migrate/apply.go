@@ -25,8 +25,12 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
 )
 
-// minCommitInterval lets the changes of a quiet source share statements.
-const minCommitInterval = 50 * time.Millisecond
+const (
+	// minCommitInterval lets the changes of a quiet source share statements.
+	minCommitInterval = 50 * time.Millisecond
+	// maxStatementRowCount divides the postponed changes of a table with a deferrable key, which can exceed a batch.
+	maxStatementRowCount = maxBatchBytes / changeOverheadBytes
+)
 
 var errStopPositionReached = errors.New("the stop position is reached")
 
@@ -101,8 +105,13 @@ func (c *tableChanges) apply(ctx context.Context, target *pgx.Conn) error {
 			return err
 		}
 		defer file.Close()
-		if err := cmp.Or(os.Remove(file.Name()), c.completeRows(ctx, target, incomplete, file)); err != nil {
+		if err := os.Remove(file.Name()); err != nil {
 			return err
+		}
+		for chunk := range slices.Chunk(incomplete, maxStatementRowCount) {
+			if err := c.completeRows(ctx, target, chunk, file); err != nil {
+				return err
+			}
 		}
 		inputs = append(inputs, io.NewSectionReader(file, 0, math.MaxInt64))
 	}
@@ -208,7 +217,7 @@ func (c *tableChanges) completeRows(ctx context.Context, target *pgx.Conn, incom
 
 // takeUpdates removes the deletions whose keys are inserted again, and returns those insertions.
 func (c *tableChanges) takeUpdates() (updates []*insertion) {
-	if len(c.getIdentityColumns()) == len(c.Columns) {
+	if len(c.getIdentityColumns()) == len(c.Columns) || len(c.deletions) > maxStatementRowCount {
 		return nil
 	}
 	c.deletions = slices.DeleteFunc(c.deletions, func(key row) bool {
@@ -258,26 +267,39 @@ func (c *tableChanges) updateRows(ctx context.Context, target *pgx.Conn, updates
 }
 
 func (c *tableChanges) deleteRows(ctx context.Context, target *pgx.Conn) error {
-	if len(c.deletions) == 0 {
-		return nil
+	foundCount, remainingCounts := 0, map[string]int{}
+	for index := 0; c.Key == nil && index < len(c.deletions); index++ {
+		remainingCounts[c.deletions[index].encode()]++
 	}
-	list := c.newRowList(c.deletions)
+	for rows := range slices.Chunk(c.deletions, maxStatementRowCount) {
+		deletedCount, err := c.deleteChunk(ctx, target, rows, remainingCounts)
+		if err != nil {
+			return err
+		}
+		foundCount += deletedCount
+	}
+	return checkFoundCount(foundCount, len(c.deletions))
+}
+
+func (c *tableChanges) deleteChunk(ctx context.Context, target *pgx.Conn, rows []row, remainingCounts map[string]int) (foundCount int, err error) {
 	if c.Key == nil {
-		return c.deleteRowsWithoutKey(ctx, target, list)
+		return c.deleteRowsWithoutKey(ctx, target, rows, remainingCounts)
 	}
+	list := c.newRowList(rows)
 	tag, err := target.Exec(ctx, fmt.Sprintf("DELETE FROM %s AS t USING %s WHERE %s", c.Name, list.fromItem, list.joinCondition), list.arguments...)
-	return cmp.Or(err, checkFoundCount(int(tag.RowsAffected()), len(c.deletions)))
+	return int(tag.RowsAffected()), err
 }
 
 // deleteRowsWithoutKey finds rows by a digest of their text, since a value may be NULL or have no equality. SQL cannot
-// delete some of several equal rows, so it deletes all, and adds the surplus to the insertions.
-func (c *tableChanges) deleteRowsWithoutKey(ctx context.Context, target *pgx.Conn, list rowList) error {
+// delete some of several equal rows, so it deletes all, and adds the surplus over remainingCounts to the insertions.
+func (c *tableChanges) deleteRowsWithoutKey(ctx context.Context, target *pgx.Conn, rows []row, remainingCounts map[string]int) (foundCount int, err error) {
+	list := c.newRowList(rows)
 	formatDigest := func(values []string) string {
 		return "md5(ARRAY[" + strings.Join(values, "::text, ") + "::text]::text)"
 	}
 	digests, err := queryValues[string](ctx, target, "SELECT "+formatDigest(list.values)+" FROM "+list.fromItem, list.arguments...)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	names := listColumnNames(c.Columns)
 	indexedIndex := slices.Index(names, c.IndexedColumn)
@@ -286,13 +308,9 @@ func (c *tableChanges) deleteRowsWithoutKey(ctx context.Context, target *pgx.Con
 	}
 	condition, arguments := formatDigest(names)+" = ANY ($1)", []any{digests}
 	if indexedIndex >= 0 && !strings.HasSuffix(c.Columns[indexedIndex].Type, "]") &&
-		!slices.ContainsFunc(c.deletions, func(deleted row) bool { return deleted[indexedIndex].IsNull() }) {
+		!slices.ContainsFunc(rows, func(deleted row) bool { return deleted[indexedIndex].IsNull() }) {
 		condition += fmt.Sprintf(" AND %s IN (SELECT value::%s FROM unnest($2::text[]) AS k (value))", names[indexedIndex], c.Columns[indexedIndex].Type)
 		arguments = append(arguments, list.arguments[indexedIndex])
-	}
-	remainingCounts, foundCount := map[string]int{}, 0
-	for _, deleted := range c.deletions {
-		remainingCounts[deleted.encode()]++
 	}
 	statement := fmt.Sprintf("DELETE FROM %s WHERE %s RETURNING %s", c.Name, condition, strings.Join(names, ", "))
 	err = visitRows(ctx, target, statement, arguments, func(deleted row) error {
@@ -307,7 +325,7 @@ func (c *tableChanges) deleteRowsWithoutKey(ctx context.Context, target *pgx.Con
 		c.insertRow(deleted, nil)
 		return nil
 	})
-	return cmp.Or(err, checkFoundCount(foundCount, len(c.deletions)))
+	return foundCount, err
 }
 
 // rowWriter writes rows in COPY's text format.

@@ -25,7 +25,11 @@ const (
 
 // comparer compares the sum of the row hashes in each bucket, which needs no order. It reads a table again only to
 // describe the rows of some unequal buckets.
-type comparer struct{ source, target *snapshot }
+type comparer struct {
+	source, target *snapshot
+	// isSynchronized is set if both snapshots have the same transactions.
+	isSynchronized bool
+}
 
 // lineVisitor gets one line of COPY's text format in each call of Write.
 type lineVisitor func(line []byte)

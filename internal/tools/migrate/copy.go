@@ -31,9 +31,14 @@ const (
 // migration get a later one.
 func (s *session) copyTables(ctx context.Context) (err error) {
 	isResumed := s.state.appliedPosition != 0
+	tables := slices.DeleteFunc(s.listTables(), func(t *table) bool { return t.SnapshotPosition != 0 })
+	remainingCount := len(tables)
 	s.reportProgress("Taking a snapshot of the source, once its open write transactions have ended")
 	var source *snapshot
-	if isResumed {
+	if t := s.findOftenRewrittenTable(tables); t != nil {
+		tables = []*table{t}
+		source, err = s.lockTable(ctx, t)
+	} else if isResumed {
 		source, err = s.createTemporarySlot(ctx)
 	} else {
 		source, err = s.createMainSlot(ctx)
@@ -42,14 +47,15 @@ func (s *session) copyTables(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	tables := slices.DeleteFunc(s.listTables(), func(t *table) bool { return t.SnapshotPosition != 0 })
-	c := &copier{session: s, snapshot: source, isResumed: isResumed, remainingCount: len(tables)}
+	c := &copier{session: s, snapshot: source, isResumed: isResumed, remainingCount: remainingCount}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(s.getConnectionCount())
 	for _, t := range tables {
 		group.Go(func() error {
 			if err := c.copyTable(groupContext, t); errors.Is(err, errRewritten) {
-				s.reportProgress("Table %s needs another snapshot: %v", t.Name, err)
+				c.mutex.Lock()
+				defer c.mutex.Unlock()
+				s.recordFailedScan(t)
 			} else if err != nil {
 				return fmt.Errorf("copy table %s: %w", t.Name, err)
 			}
@@ -95,7 +101,7 @@ type copier struct {
 	*session
 	snapshot  *snapshot
 	isResumed bool
-	// mutex guards the session's target and state, and remainingCount.
+	// mutex guards the session's target, state and failedScanCounts, and remainingCount.
 	mutex          sync.Mutex
 	remainingCount int
 }

@@ -87,12 +87,27 @@ func Cutover(ctx context.Context, options Options, quietPeriod time.Duration, fa
 		if err := s.dropPublication(ctx); err != nil {
 			return err
 		}
-		return cmp.Or(s.enableFailback(ctx, failbackDSN != ""), s.restoreIdentities(ctx))
+		return cmp.Or(s.enableFailback(ctx, failbackDSN != ""), s.restoreIdentities(ctx), s.validateChecks(ctx))
 	})
 	if mayHaveFence {
 		return errors.Join(err, options.abortCutover(ctx))
 	}
 	return err
+}
+
+// validateChecks follows the cutover, since it reads all rows of the tables.
+func (s *session) validateChecks(ctx context.Context) error {
+	for _, o := range s.objects {
+		if o.ValidationStatement == "" || o.AcceptedStatement == "" {
+			continue
+		}
+		if err := executeDefinition(ctx, s.target, o.ValidationStatement); isTransient(err) || ctx.Err() != nil {
+			return err
+		} else if err != nil {
+			s.reportProgress("The %s applies to new writes, but stays NOT VALID: %s", o, getMessage(err))
+		}
+	}
+	return nil
 }
 
 // abortCutover lets the application use the source again, unless the failed cutover has committed after all.
@@ -149,7 +164,7 @@ func (s *session) finishMigration(ctx context.Context, quietPeriod time.Duration
 	if final, err := observe(); err != nil || !final.isEqual(latest) {
 		return cmp.Or(err, errStateChanged)
 	}
-	if err := s.checkSchemaUnchanged(ctx); err != nil {
+	if err := s.checkSchemaAndRewrites(ctx); err != nil {
 		return s.explainByCutover(ctx, err)
 	}
 	return s.updateLockedState(ctx, func(next *state) error {
@@ -158,7 +173,7 @@ func (s *session) finishMigration(ctx context.Context, quietPeriod time.Duration
 			return cmp.Or(err, errStateChanged)
 		}
 		next.phase = phaseFinished
-		return nil
+		return s.createObjects(ctx, func(o *object) bool { return o.IsAtCutover })
 	})
 }
 

@@ -32,11 +32,11 @@ type relation struct {
 // decoder turns the messages of pgoutput into batches. It owns the session's source.
 type decoder struct {
 	// session is a copy, whose state is that before the stream.
-	session   session
-	progress  *streamProgress
-	batches   chan<- *batch
-	relations map[uint32]relation
-	batch     *batch
+	session          session
+	progress         *streamProgress
+	batches          chan<- *batch
+	relations        map[uint32]relation
+	batch, nextBatch *batch
 	// position follows the last decoded transaction. begin is nil between transactions.
 	position, stopPosition pglogrepl.LSN
 	begin                  *pglogrepl.BeginMessage
@@ -49,7 +49,7 @@ type decoder struct {
 }
 
 func newDecoder(s session, confirmedPosition, stopPosition pglogrepl.LSN, batches chan<- *batch, progress *streamProgress) *decoder {
-	d := &decoder{session: s, progress: progress, batches: batches, relations: map[uint32]relation{}, batch: newBatch(),
+	d := &decoder{session: s, progress: progress, batches: batches, relations: map[uint32]relation{}, batch: newBatch(), nextBatch: newBatch(),
 		position: s.state.appliedPosition, stopPosition: stopPosition, confirmedPosition: confirmedPosition}
 	for _, t := range s.listTables() {
 		for _, m := range t.Members {
@@ -70,11 +70,14 @@ func (d *decoder) decodeMessages(ctx context.Context, done <-chan struct{}, mess
 		if !isFull && d.truncations == nil && d.batch.endPosition == 0 {
 			output = nil
 		}
+		if output != nil && d.begin != nil {
+			d.postponeDeferrableChanges()
+		}
 		select {
 		case message := <-input:
 			err = d.decodeMessage(ctx, message)
 		case output <- d.batch:
-			d.batch = newBatch()
+			d.batch, d.nextBatch = d.nextBatch, newBatch()
 			d.batch.truncations, d.batch.changeCount, d.truncations = d.truncations, len(d.truncations), nil
 		case <-ticks:
 			err = d.monitorSource(ctx)
@@ -83,6 +86,17 @@ func (d *decoder) decodeMessages(ctx context.Context, done <-chan struct{}, mess
 		}
 	}
 	return err
+}
+
+// postponeDeferrableChanges precedes the division of a transaction. The keys of the target are immediate, so the changes of
+// a table with a deferrable one must be applied together. The source checks such a key before it truncates its table.
+func (d *decoder) postponeDeferrableChanges() {
+	for t, changes := range d.batch.changes {
+		if t.HasDeferrableKey && !slices.ContainsFunc(d.truncations, func(next truncation) bool { return slices.Contains(next.tableNames, t.Name) }) {
+			d.nextBatch.changes[t] = changes
+			delete(d.batch.changes, t)
+		}
+	}
 }
 
 func (d *decoder) monitorSource(ctx context.Context) error {

@@ -127,32 +127,45 @@ type commitProxy struct {
 	faultCount atomic.Int64
 }
 
-func startCommitProxy(t *testing.T, dsn string) *commitProxy {
+// startProxy returns the URL of a proxy for dsn. It forwards the replies, and forwardRequests the other direction.
+func startProxy(t *testing.T, dsn string, forwardRequests func(client, server net.Conn, replies *sync.WaitGroup)) string {
 	address, err := url.Parse(dsn)
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
-	gatewayAddress := address.Host
+	serverAddress := address.Host
 	address.Host = listener.Addr().String()
-	proxy := &commitProxy{dsn: address.String()}
+	forwardConnection := func(client net.Conn) {
+		defer client.Close()
+		server, err := net.Dial("tcp", serverAddress)
+		if err != nil {
+			return
+		}
+		defer server.Close()
+		var replies sync.WaitGroup
+		replies.Go(func() {
+			_, _ = io.Copy(client, server)
+			_ = client.Close()
+		})
+		forwardRequests(client, server, &replies)
+	}
 	go func() {
 		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
-			go proxy.forwardConnection(client, gatewayAddress)
+			go forwardConnection(client)
 		}
 	}()
+	return address.String()
+}
+
+func startCommitProxy(t *testing.T, dsn string) *commitProxy {
+	proxy := &commitProxy{}
+	proxy.dsn = startProxy(t, dsn, proxy.forwardRequests)
 	return proxy
 }
 
-func (p *commitProxy) forwardConnection(client net.Conn, gatewayAddress string) {
-	defer client.Close()
-	gateway, err := net.Dial("tcp", gatewayAddress)
-	if err != nil {
-		return
-	}
-	var replies sync.WaitGroup
-	defer gateway.Close()
-	replies.Go(func() { _, _ = io.Copy(client, gateway) })
+func (p *commitProxy) forwardRequests(client, gateway net.Conn, replies *sync.WaitGroup) {
+	var err error
 	for buffer := make([]byte, 64<<10); err == nil; {
 		var length int
 		length, err = client.Read(buffer)

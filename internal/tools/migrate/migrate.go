@@ -111,6 +111,8 @@ type session struct {
 	state          state
 	// objects is the source's schema when the migration began.
 	objects []*object
+	// failedScanCounts has, by a table's name, how many snapshots the source has invalidated by truncating or rewriting it.
+	failedScanCounts map[string]int
 }
 
 func (s *session) closeSource(ctx context.Context) {
@@ -142,7 +144,7 @@ func (s *session) runAttempt(ctx context.Context, command func(*session) error) 
 // runAttempts repeats command after transient errors, once both databases have accepted a connection.
 func (o Options) runAttempts(ctx context.Context, attemptLimit int, command func(*session) error) error {
 	backoff := wait.NewBackoff(100*time.Millisecond, maxRetryDelay)
-	s := &session{Options: o}
+	s := &session{Options: o, failedScanCounts: map[string]int{}}
 	defer s.closeSource(ctx)
 	for attemptIndex, hasConnected := 0, false; ; attemptIndex++ {
 		s.targetDSN = o.TargetDSNs[attemptIndex%len(o.TargetDSNs)]

@@ -28,10 +28,16 @@ WITH schemas AS (
 	SELECT *, ARRAY(SELECT attname FROM unnest(indkey[:indnkeyatts - 1]) WITH ORDINALITY k (number, position)
 		LEFT JOIN pg_attribute ON attrelid = indrelid AND attnum = number ORDER BY position) AS column_names
 	FROM pg_index WHERE indisvalid
+), late_checks AS (
+	SELECT format('%I ON %s', conname, r.name) AS name, CASE WHEN convalidated THEN format('ALTER TABLE %s VALIDATE CONSTRAINT %I', r.name, conname) END AS validation
+	FROM relations r JOIN pg_constraint ON conrelid = r.oid
+	WHERE contype = 'c' AND (NOT convalidated OR conbin::text ~ '[{](SQLVALUEFUNCTION|COERCEVIAIO) ' OR EXISTS (
+		SELECT FROM regexp_matches(conbin::text, ':(?:op)?funcid (\d+)', 'g') AS calls (ids) JOIN pg_proc p ON p.oid = ids[1]::oid WHERE provolatile <> 'i'))
 ), tables AS (
 	SELECT r.name, json_build_object(
 		'Name', r.name, 'SchemaName', nspname, 'RelationName', relname, 'Key', key.column_names,
 		'PrimaryKey', (SELECT format('CONSTRAINT %I %s', conname, pg_get_constraintdef(oid)) FROM pg_constraint WHERE conrelid = r.oid AND contype = 'p'),
+		'HasDeferrableKey', EXISTS (SELECT FROM pg_index WHERE indrelid = r.oid AND NOT indimmediate),
 		'IndexedColumn', (SELECT column_names[1] FROM indexes JOIN pg_class i ON i.oid = indexrelid JOIN pg_am ON pg_am.oid = i.relam
 			WHERE indrelid = r.oid AND amname = 'btree' AND indpred IS NULL AND indkey[0] > 0 ORDER BY indisunique DESC, indexrelid LIMIT 1),
 		'SourceColumns', (SELECT json_agg(json_build_object(
@@ -81,7 +87,7 @@ WITH schemas AS (
 		FROM columns WHERE expression IS NOT NULL AND attgenerated = ''
 	UNION ALL SELECT 8, 'column of sequence', name, ARRAY[format('ALTER SEQUENCE %s OWNED BY %s.%I', name, table_name, attname)]
 		FROM sequences WHERE deptype = 'a' AND attname IS NOT NULL
-	UNION ALL SELECT CASE WHEN contype = 'f' OR NOT convalidated THEN 20 ELSE 9 END,
+	UNION ALL SELECT CASE WHEN contype = 'f' OR NOT convalidated OR format('%I ON %s', conname, r.name) IN (SELECT name FROM late_checks) THEN 20 ELSE 9 END,
 			CASE WHEN contype = 'f' THEN 'foreign key' ELSE 'constraint' END, format('%I ON %s', conname, r.name),
 			ARRAY[statement, regexp_replace(statement, ' DEFERRABLE( INITIALLY DEFERRED)?$', '')]
 		FROM all_relations r JOIN pg_constraint c ON conrelid = r.oid,
@@ -141,8 +147,11 @@ WITH schemas AS (
 			UNION ALL SELECT format('schema %I', nspname), 'pg_namespace', oid, 0 FROM schemas WHERE nspname <> 'public'
 		) commented (name, classoid, objoid, objsubid) JOIN pg_description USING (classoid, objoid, objsubid)
 )
-SELECT json_build_object('Kind', kind, 'Name', o.name, 'Statements', statements, 'IsAfterRows', rank >= 20, 'Table', definition, 'Owner', json_build_object('TableName', s.table_name, 'ColumnName', s.attname), 'DropStatement', CASE
+SELECT json_build_object('Kind', kind, 'Name', o.name, 'Statements', statements, 'IsAfterRows', rank >= 20, 'Table', definition,
+	'IsAtCutover', c.name IS NOT NULL, 'ValidationStatement', CASE kind WHEN 'constraint' THEN validation END,
+	'Owner', json_build_object('TableName', s.table_name, 'ColumnName', s.attname), 'DropStatement', CASE
 	WHEN kind IN ('type', 'sequence', 'table', 'view', 'materialized view') THEN format('DROP %s IF EXISTS %s CASCADE', kind, o.name)
 	WHEN kind = 'foreign key' THEN regexp_replace(o.name, '^((?:"[^"]*")+|[^" ]+) ON (.*)$', 'ALTER TABLE IF EXISTS \2 DROP CONSTRAINT IF EXISTS \1') END)
 FROM objects o LEFT JOIN tables t ON kind = 'table' AND t.name = o.name LEFT JOIN sequences s ON kind IN ('sequence', 'identity') AND s.name = o.name
+LEFT JOIN late_checks c ON c.name = CASE kind WHEN 'constraint' THEN o.name WHEN 'comment on' THEN substring(o.name FROM '^constraint (.*)') END
 ORDER BY rank, kind, o.name COLLATE "C", statements

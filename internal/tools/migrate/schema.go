@@ -31,7 +31,11 @@ type object struct {
 	// DropStatement is empty for an object that Cancel keeps, or that is dropped with its relation.
 	DropStatement string
 	IsAfterRows   bool
-	Table         *table
+	// IsAtCutover is set for a CHECK that rows of the source may fail: one that is NOT VALID, or depends on the clock or the
+	// session. The latter is added as NOT VALID, and has a ValidationStatement.
+	IsAtCutover         bool   `json:",omitzero"`
+	ValidationStatement string `json:",omitzero"`
+	Table               *table
 	// Owner is the column of a sequence, or empty. Its TableName is SQL.
 	Owner struct{ TableName, ColumnName string } `json:",omitzero"`
 	// AcceptedStatement is empty if the target refuses the object, or if it IsExisting there before the migration.
@@ -42,6 +46,10 @@ type object struct {
 func (o *object) String() string { return o.Kind + " " + o.Name }
 
 func (o *object) isInTarget() bool { return o.AcceptedStatement != "" || o.IsExisting }
+
+func (o *object) hasMigratedRows() bool {
+	return o.Table != nil && o.isInTarget() && len(o.Table.Columns) > 0
+}
 
 // table is a table of the source with all its partitions.
 type table struct {
@@ -54,6 +62,8 @@ type table struct {
 	// Key names the columns that identify a row. Without them, IndexedColumn, unless empty, narrows the search for a row.
 	Key           []string
 	IndexedColumn string
+	// HasDeferrableKey is set if the rows may violate a key until the end of a transaction.
+	HasDeferrableKey bool
 	// Columns are those whose values are copied, with Key first.
 	Columns []column
 	// SnapshotPosition is 0 until the table is imported.
@@ -125,7 +135,7 @@ func (t *table) describeColumn(name string) string {
 // listTables returns the tables whose rows are migrated.
 func (s *session) listTables() (tables []*table) {
 	for _, o := range s.objects {
-		if o.Table != nil && o.isInTarget() && len(o.Table.Columns) > 0 {
+		if o.hasMigratedRows() {
 			tables = append(tables, o.Table)
 		}
 	}
@@ -183,15 +193,20 @@ func (s *session) listSourceObjects(ctx context.Context) (objects []*object, err
 	return objects, err
 }
 
-// checkSchemaUnchanged compares the catalogs, since the source publishes no schema change.
 func (s *session) checkSchemaUnchanged(ctx context.Context) error {
+	_, err := s.compareSchema(ctx)
+	return err
+}
+
+// compareSchema compares the catalogs, since the source publishes no schema change. It returns the tables that checkRewrite suspects.
+func (s *session) compareSchema(ctx context.Context) (suspectTables []*table, err error) {
 	objects, err := s.listSourceObjects(ctx)
 	if err != nil && !isTransient(err) {
 		// A concurrent DROP can fail the functions that format definitions.
 		objects, err = s.listSourceObjects(ctx)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	originals, isCurrent := map[string]*object{}, map[string]bool{}
 	for _, o := range s.objects {
@@ -201,25 +216,27 @@ func (s *session) checkSchemaUnchanged(ctx context.Context) error {
 		fingerprint := o.getFingerprint()
 		original := originals[fingerprint]
 		if original == nil {
-			return newSchemaChangeError("%s was created or altered", o)
+			return nil, newSchemaChangeError("%s was created or altered", o)
 		}
 		isCurrent[fingerprint] = true
-		for index := 0; o.Table != nil && index < len(o.Table.Members); index++ {
+		for index := 0; original.hasMigratedRows() && index < len(o.Table.Members); index++ {
 			before, after := original.Table.Members[index], o.Table.Members[index]
 			if before.ColumnNames != nil && !slices.Equal(before.ColumnNames, after.ColumnNames) {
-				return newSchemaChangeError("the columns of partition %s were altered", after.Name)
+				return nil, newSchemaChangeError("the columns of partition %s were altered", after.Name)
 			}
-			if before.Filenode != after.Filenode && before.ColumnVersions != after.ColumnVersions {
-				return newSchemaChangeError("a column of %s was altered, and its rows were rewritten", o)
+			if isSuspect, err := s.checkRewrite(ctx, before, after); err != nil {
+				return nil, err
+			} else if isSuspect {
+				suspectTables = append(suspectTables, original.Table)
 			}
 		}
 	}
 	for _, o := range s.objects {
 		if !isCurrent[o.getFingerprint()] {
-			return newSchemaChangeError("%s was dropped", o)
+			return nil, newSchemaChangeError("%s was dropped", o)
 		}
 	}
-	return s.checkPublication(ctx)
+	return slices.Compact(suspectTables), s.checkPublication(ctx)
 }
 
 func listColumnNames(columns []column) (names []string) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pglogrepl"
@@ -21,6 +22,8 @@ const (
 	// A relation is read in parts of at least minPartBytes, and in at most maxPartCount.
 	minPartBytes = 32 << 20
 	maxPartCount = 4096
+	// maxFailedScanCount is how often a table is read without a lock, which would delay the application.
+	maxFailedScanCount = 2
 )
 
 var errRewritten = errors.New("the source has truncated or rewritten it since the snapshot")
@@ -28,7 +31,7 @@ var errRewritten = errors.New("the source has truncated or rewritten it since th
 // snapshot is a pool of connections that all see the same rows.
 type snapshot struct {
 	connections chan *pgx.Conn
-	// position is set for the snapshot of a slot. It has the transactions whose commit records start before that.
+	// position is set for the snapshot of a slot or a locked table. It has the transactions whose commit records start before that.
 	position pglogrepl.LSN
 }
 
@@ -78,6 +81,42 @@ func (o Options) createSlot(ctx context.Context, slotName string) (*snapshot, er
 		result.position = position
 	}
 	return result, err
+}
+
+func (s *session) recordFailedScan(t *table) {
+	s.failedScanCounts[t.Name]++
+	s.reportProgress("Table %s needs another snapshot: %v", t.Name, errRewritten)
+}
+
+// findOftenRewrittenTable returns nil, or a table that needs lockTable.
+func (s *session) findOftenRewrittenTable(tables []*table) *table {
+	if index := slices.IndexFunc(tables, func(t *table) bool { return s.failedScanCounts[t.Name] >= maxFailedScanCount }); index >= 0 {
+		return tables[index]
+	}
+	return nil
+}
+
+// lockTable returns a snapshot of only t, which the source cannot truncate or rewrite until it is closed. A slot cannot
+// give that: its creation would wait for a TRUNCATE that waits for the lock. Instead, the writers of t are excluded while
+// the snapshot and its position are taken. It has one connection, since another would queue behind a waiting TRUNCATE.
+func (s *session) lockTable(ctx context.Context, t *table) (*snapshot, error) {
+	s.reportProgress("Locking table %s in the source against TRUNCATE while it is read", t.Name)
+	var names []string
+	for _, m := range t.Members {
+		names = append(names, "ONLY "+m.Name)
+	}
+	options, lockStatement := s.Options, "; LOCK "+strings.Join(names, ", ")
+	options.ConnectionCount = 1
+	result, err := options.openSnapshot(ctx, s.SourceDSN, sourceSettings, setLockTimeout+lockStatement+" IN ACCESS SHARE MODE")
+	if err != nil {
+		return nil, err
+	}
+	return result, result.withConnection(ctx, func(connection *pgx.Conn) (err error) {
+		if err = executeStatement(ctx, connection, lockStatement+" IN SHARE MODE; SELECT"); err == nil {
+			result.position, err = s.emitMarker(ctx)
+		}
+		return err
+	})
 }
 
 // close requires that no connection is in use. It accepts nil.

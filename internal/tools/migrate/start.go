@@ -109,7 +109,7 @@ func (s *session) alignTables(ctx context.Context) error {
 	if err := executeStatement(ctx, s.target, "ANALYZE "+strings.Join(s.listTableNames(), ", ")); err != nil {
 		return err
 	}
-	if err := s.createObjects(ctx, func(o *object) bool { return o.IsAfterRows && !o.readsRows() }); err != nil {
+	if err := s.createObjects(ctx, func(o *object) bool { return o.IsAfterRows && !o.readsRows() && !o.IsAtCutover }); err != nil {
 		return err
 	}
 	if err := s.copySequences(ctx); err != nil {
@@ -125,7 +125,12 @@ func (s *session) createObjects(ctx context.Context, isSelected func(*object) bo
 		if o.AcceptedStatement == "" || !isSelected(o) {
 			continue
 		}
-		if err := executeDefinition(ctx, s.target, o.AcceptedStatement); err != nil && !isDuplicate(err) {
+		statement := o.AcceptedStatement
+		if o.ValidationStatement != "" {
+			statement += " NOT VALID"
+		}
+		// A duplicate is from an interrupted attempt, but the cutover has a single transaction.
+		if err := executeDefinition(ctx, s.target, statement); err != nil && (!isDuplicate(err) || o.IsAtCutover) {
 			return fmt.Errorf("%s: %w", o, err)
 		}
 	}

@@ -6,10 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 )
+
+// maxLockedWaitDuration bounds the wait for Start while a table is locked. Start may itself be waiting behind a TRUNCATE.
+const maxLockedWaitDuration = 5 * time.Second
+
+var errLagging = errors.New("'ordex migrate start' has not reached the snapshot of a locked table")
 
 // TableResult is the comparison of one table.
 type TableResult struct {
@@ -51,12 +57,16 @@ func (s *session) compareAllTables(ctx context.Context, tables []*table, results
 		if len(pending) == 0 {
 			break
 		}
+		lockedTable := s.findOftenRewrittenTable(pending)
+		if lockedTable != nil {
+			pending = []*table{lockedTable}
+		}
 		pendingResults := make([]*TableResult, len(pending))
-		err := s.compareTables(ctx, pending, pendingResults)
+		err := s.compareTables(ctx, pending, lockedTable, pendingResults)
 		for index, t := range pending {
 			resultsByName[t.Name] = pendingResults[index]
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, errLagging) {
 			return nil, err
 		}
 	}
@@ -78,7 +88,8 @@ func (s *session) findDifference(ctx context.Context, tables []*table) (string, 
 	return "", err
 }
 
-func (s *session) openSnapshots(ctx context.Context, c *comparer) error {
+// openSnapshots opens one of all tables in the source, or of only lockedTable if that is not nil.
+func (s *session) openSnapshots(ctx context.Context, c *comparer, lockedTable *table) error {
 	// The lock keeps Start paused, and excludes another Verify.
 	err := s.waitUntil(ctx, func() (string, error) {
 		if isAcquired, err := s.tryLock(ctx, verifyLock); isAcquired || err != nil {
@@ -98,15 +109,14 @@ func (s *session) openSnapshots(ctx context.Context, c *comparer) error {
 	if err != nil {
 		return err
 	}
-	if isRunning && s.state.phase == phaseFollowing {
-		c.source, err = s.pauseAtSnapshot(ctx)
+	if c.isSynchronized = isRunning && s.state.phase == phaseFollowing; c.isSynchronized {
+		c.source, err = s.pauseAtSnapshot(ctx, lockedTable)
 	} else {
-		c.source, err = s.openCurrentSnapshot(ctx)
+		c.source, err = s.openCurrentSnapshot(ctx, lockedTable)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		c.target, err = s.openSnapshot(ctx, s.targetDSN, targetSettings, "TABLE ordex_migration.state")
 	}
-	c.target, err = s.openSnapshot(ctx, s.targetDSN, targetSettings, "TABLE ordex_migration.state")
 	// This fails if the lock was lost.
 	return cmp.Or(err, executeStatement(ctx, s.source, releaseLocks))
 }
@@ -124,9 +134,14 @@ func (s *session) waitForReconnection(ctx context.Context) (isRunning bool, err 
 }
 
 // pauseAtSnapshot returns a snapshot of the source once Start has applied exactly its transactions.
-func (s *session) pauseAtSnapshot(ctx context.Context) (source *snapshot, err error) {
+func (s *session) pauseAtSnapshot(ctx context.Context, lockedTable *table) (source *snapshot, err error) {
 	err = s.updateLockedState(ctx, func(next *state) (err error) {
-		if source, err = s.createSlot(ctx, ""); err == nil {
+		if lockedTable != nil {
+			source, err = s.lockTable(ctx, lockedTable)
+		} else {
+			source, err = s.createSlot(ctx, "")
+		}
+		if err == nil {
 			next.stopPosition = source.position
 		}
 		return err
@@ -134,10 +149,17 @@ func (s *session) pauseAtSnapshot(ctx context.Context) (source *snapshot, err er
 	if err != nil {
 		return source, err
 	}
-	return source, s.waitForStart(ctx, func() bool { return s.state.appliedPosition == source.position })
+	deadline := time.Now().Add(maxLockedWaitDuration)
+	err = s.waitForStart(ctx, func() bool {
+		return s.state.appliedPosition == source.position || lockedTable != nil && time.Now().After(deadline)
+	})
+	if err == nil && lockedTable != nil && s.state.appliedPosition != source.position {
+		return source, errLagging
+	}
+	return source, err
 }
 
-func (s *session) openCurrentSnapshot(ctx context.Context) (*snapshot, error) {
+func (s *session) openCurrentSnapshot(ctx context.Context, lockedTable *table) (*snapshot, error) {
 	hasFailback, err := s.hasFailback(ctx)
 	if hasFailback && s.state.isAfterCutover() {
 		err = s.waitForSubscription(ctx)
@@ -146,6 +168,9 @@ func (s *session) openCurrentSnapshot(ctx context.Context) (*snapshot, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if lockedTable != nil {
+		return s.lockTable(ctx, lockedTable)
 	}
 	if err := executeStatement(ctx, s.source, beginSnapshot); err != nil {
 		return nil, err
@@ -159,21 +184,24 @@ func (s *session) openCurrentSnapshot(ctx context.Context) (*snapshot, error) {
 }
 
 // compareTables sets the result of each table, except of those that need another snapshot.
-func (s *session) compareTables(ctx context.Context, tables []*table, results []*TableResult) error {
+func (s *session) compareTables(ctx context.Context, tables []*table, lockedTable *table, results []*TableResult) error {
 	c := &comparer{}
-	err := s.openSnapshots(ctx, c)
+	err := s.openSnapshots(ctx, c, lockedTable)
 	defer c.source.close(ctx)
 	defer c.target.close(ctx)
 	if err != nil {
 		return err
 	}
+	var mutex sync.Mutex
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(s.getConnectionCount())
 	for index, t := range tables {
 		group.Go(func() error {
 			switch result, err := c.compareTable(groupContext, t); {
 			case errors.Is(err, errRewritten):
-				s.reportProgress("Table %s needs another snapshot: %v", t.Name, err)
+				mutex.Lock()
+				defer mutex.Unlock()
+				s.recordFailedScan(t)
 			case err != nil:
 				return fmt.Errorf("compare table %s: %w", t.Name, err)
 			default:
@@ -183,7 +211,7 @@ func (s *session) compareTables(ctx context.Context, tables []*table, results []
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil || c.source.position != 0 || s.state.phase != phaseFollowing {
+	if err := group.Wait(); err != nil || c.isSynchronized || s.state.phase != phaseFollowing {
 		return err
 	}
 	// If Start has connected meanwhile, the differences may be only its lag.

@@ -1,0 +1,9 @@
+# A large update of a deferrable key ended a migration
+
+- **Found by:** An independent tester of migration (a model).
+- **Symptom:** `UPDATE ... SET position = position + 1` of 80,000 rows stopped `start` with 23505.
+- **Cause:** A transaction is divided at 16 MiB, and at a `TRUNCATE`. A deferrable key need not hold there.
+- **Fix:** The changes of such a table move to the transaction's last batch, whose deletions are divided instead.
+- **Rejected:** Adding the key at the cutover: its index would be built in the pause, and a primary key would rewrite the table.
+- **Test:** `TestTransactionIsNotDividedWithinDeferrableKey`.
+- **Cost:** `start` holds one transaction's changes of such a table in memory.
