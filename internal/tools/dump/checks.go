@@ -57,11 +57,11 @@ func (c mutableCheck) writeAddition(output io.Writer) error {
 	return writeStatement(output, fmt.Sprintf("ALTER TABLE %s ADD CONSTRAINT %s CHECK (%s) NOT VALID", c.TableName, c.Name, c.Condition))
 }
 
-// writeValidation writes nothing if the constraint already fails after setTimeZone, the statement that the load runs.
-func (c mutableCheck) writeValidation(ctx context.Context, connection *pgx.Conn, output io.Writer, setTimeZone string) error {
+// writeValidation writes nothing if the constraint already fails after setStatements, which the load runs.
+func (c mutableCheck) writeValidation(ctx context.Context, connection *pgx.Conn, output io.Writer, setStatements string) error {
 	var isViolated bool
 	err := runInSavepoint(ctx, connection, func() error {
-		if _, err := connection.Exec(ctx, setTimeZone); err != nil {
+		if _, err := connection.Exec(ctx, setStatements); err != nil {
 			return err
 		}
 		return connection.QueryRow(ctx, fmt.Sprintf("SELECT EXISTS (SELECT FROM %s WHERE NOT (%s))", c.TableName, c.Condition)).Scan(&isViolated)

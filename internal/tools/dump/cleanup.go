@@ -37,6 +37,8 @@ func getCreatedObject(node *pg.Node) (command string, object objectName) {
 		return typeKind, objectName{typeKind, parts[len(parts)-2].GetString_().GetSval(), parts[len(parts)-1].GetString_().GetSval()}
 	case node.GetCreateSchemaStmt() != nil:
 		return schemaKind, objectName{kind: schemaKind, name: node.GetCreateSchemaStmt().Schemaname}
+	case node.GetCreatePublicationStmt() != nil:
+		return publicationKind, objectName{kind: publicationKind, name: node.GetCreatePublicationStmt().Pubname}
 	case node.GetCreateRoleStmt() != nil:
 		return roleKind, objectName{kind: roleKind, name: node.GetCreateRoleStmt().Role}
 	}
@@ -48,7 +50,12 @@ func (r *restorer) recordCreation(command string, object objectName, result erro
 	if code := sqlclient.GetSQLState(result); r.existing[object] || object == publicSchema && r.hasPublicSchema || code != "" && !isOutcomeUnknown(code) {
 		return
 	}
-	if object.schema == "" {
+	if object.kind == roleKind {
+		r.createdRoleNames = append(r.createdRoleNames, pgx.Identifier{object.name}.Sanitize())
+	}
+	if object.kind == publicationKind {
+		r.dropStatements = slices.Insert(r.dropStatements, 0, "DROP PUBLICATION IF EXISTS "+pgx.Identifier{object.name}.Sanitize())
+	} else if object.schema == "" {
 		r.lastDropStatements = slices.Insert(r.lastDropStatements, 0, "DROP "+command+" IF EXISTS "+pgx.Identifier{object.name}.Sanitize())
 	} else {
 		r.dropStatements = slices.Insert(r.dropStatements, 0, "DROP "+command+" IF EXISTS "+pgx.Identifier{object.schema, object.name}.Sanitize()+" CASCADE")

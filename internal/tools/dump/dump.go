@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -25,11 +26,12 @@ import (
 )
 
 const (
-	headerLine    = "-- Ordex dump, format 1\n"
-	trailerFormat = "-- End of dump: %d rows\n"
-	copySuffix    = " FROM STDIN;\n"
-	endOfDataLine = "\\.\n"
-	bufferBytes   = 1 << 20
+	headerLine          = "-- Ordex dump, format 1\n"
+	trailerFormat       = "-- End of dump: %d rows\n"
+	copySuffix          = " FROM STDIN;\n"
+	endOfDataLine       = "\\.\n"
+	alterDatabasePrefix = "ALTER DATABASE ordex "
+	bufferBytes         = 1 << 20
 	// sessionStatements make the names and strings of a dump mean the same whatever the defaults of the loading session are.
 	sessionStatements = "SET client_encoding = 'UTF8';\nSET standard_conforming_strings = on;\n" + setSearchPath + ";\n" + setDumpMode + ";\n"
 	// setDumpMode and resetDumpMode do nothing on PostgreSQL and on a gateway that lacks the setting.
@@ -85,11 +87,13 @@ func Write(ctx context.Context, dsn string, destination io.Writer) (rowCount int
 	// The writer keeps its first error for Flush.
 	output := bufio.NewWriterSize(destination, bufferBytes)
 	fmt.Fprint(output, headerLine, sessionStatements)
-	setTimeZone := "SET timezone = 'UTC'"
+	var resultSettings string
 	for _, setting := range settings {
-		if strings.EqualFold(setting.Name, "timezone") { // A CHECK can depend on it.
-			setTimeZone = "SET " + catalog.FormatSetting(setting.Name, setting.Value)
-			fmt.Fprint(output, setTimeZone, ";\n")
+		if statement := "SET " + catalog.FormatSetting(setting.Name, setting.Value) + ";\n"; strings.EqualFold(setting.Name, "timezone") {
+			fmt.Fprint(output, statement) // A CHECK can depend on it.
+			resultSettings += statement
+		} else if affectsResults(setting.Name) {
+			resultSettings += statement
 		}
 	}
 	if err := writeStatements(ctx, connection, output, "SELECT statement FROM pg_catalog.ordex_dump_statements WHERE NOT is_after_tables"); err != nil {
@@ -118,13 +122,13 @@ func Write(ctx context.Context, dsn string, destination io.Writer) (rowCount int
 		return 0, fmt.Errorf("dump sequences: %w", err)
 	}
 	writeDatabaseSettings(output, settings)
-	fmt.Fprint(output, resetDumpMode, ";\n")
+	fmt.Fprint(output, resetDumpMode, ";\n", resultSettings)
 	// These come last, since the rows or the clock can make one fail, and psql may then stop.
 	if err := writeStatements(ctx, connection, output, laterStatementsQuery, true); err != nil {
 		return 0, fmt.Errorf("dump materialized views: %w", err)
 	}
 	for _, check := range checks {
-		if err := check.writeValidation(ctx, connection, output, setTimeZone); err != nil {
+		if err := check.writeValidation(ctx, connection, output, "SET timezone = 'UTC';"+resultSettings); err != nil {
 			return 0, fmt.Errorf("evaluate constraint %s of table %s: %w", check.Name, check.TableName, err)
 		}
 	}
@@ -198,13 +202,21 @@ const laterStatementsQuery = "SELECT statement FROM pg_catalog.ordex_dump_statem
 const finalConstraintsQuery = `SELECT 'ALTER TABLE ' || conrelid::regclass::text || ' ADD CONSTRAINT ' || quote_ident(conname) || ' ' || pg_get_constraintdef(oid)
 	FROM pg_catalog.pg_constraint WHERE contype = 'f' OR NOT convalidated ORDER BY 1`
 
+// affectsResults reports whether the result of a materialized view or a CHECK can depend on a setting of the database.
+// The session of a load began without those settings.
+func affectsResults(settingName string) bool {
+	name := strings.ToLower(settingName)
+	isCustom := strings.Contains(name, ".") && !strings.HasPrefix(name, "ordex.")
+	return isCustom || slices.Contains([]string{"timezone", "datestyle", "intervalstyle", "extra_float_digits", "bytea_output", "default_text_search_config"}, name)
+}
+
 func writeDatabaseSettings(output io.Writer, settings []pair) {
 	if len(settings) == 0 {
 		return
 	}
 	fmt.Fprint(output, settingsStartLine)
 	for _, setting := range settings {
-		fmt.Fprintf(output, "ALTER DATABASE ordex SET %s;\n", catalog.FormatSetting(setting.Name, setting.Value))
+		fmt.Fprintf(output, "%sSET %s;\n", alterDatabasePrefix, catalog.FormatSetting(setting.Name, setting.Value))
 	}
 	fmt.Fprint(output, settingsEndLine)
 }

@@ -17,7 +17,7 @@ import (
 type objectName struct{ kind, schema, name string }
 
 const (
-	relationKind, typeKind, schemaKind, roleKind = "TABLE", "TYPE", "SCHEMA", "ROLE"
+	relationKind, typeKind, schemaKind, roleKind, publicationKind = "TABLE", "TYPE", "SCHEMA", "ROLE", "PUBLICATION"
 
 	existingObjectsQuery = `SELECT 'TABLE', nspname::text, relname::text FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
 		UNION ALL SELECT 'TYPE', nspname::text, typname::text FROM pg_catalog.pg_type JOIN pg_catalog.pg_namespace n ON n.oid = typnamespace
@@ -53,6 +53,9 @@ func (r *restorer) listExistingObjects(ctx context.Context) error {
 			return err
 		}
 		r.recordDefaultGrantees(tree.Stmts[0].Stmt)
+		if _, created := getCreatedObject(tree.Stmts[0].Stmt); created.kind == publicationKind {
+			r.existing[created] = true
+		}
 		changed := getChangedObject(tree.Stmts[0].Stmt)
 		r.existing[changed], r.existingStatements[string(row[0])+";"] = true, true
 		isEmpty = isEmpty && (changed == publicSchema || changed == currentUser)

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -49,10 +50,11 @@ type restorer struct {
 	// dropStatements undo the statements that have created something, last first. lastDropStatements, for roles and schemas,
 	// have their own transaction, since they fail if another client has begun to use one.
 	dropStatements, lastDropStatements []string
-	// propertyStatements, for roles and schemas, and databaseStatements run last and in one transaction, so that a failed
-	// restore changes no setting.
+	// createdRoleNames are quoted.
+	createdRoleNames []string
+	// propertyStatements, for roles and schemas, and databaseStatements run last, so that a failed restore changes no setting.
 	propertyStatements, databaseStatements []string
-	// refreshStatements follow those, since the owner of a materialized view may need a membership.
+	// refreshStatements lie between the two, since the owner of a materialized view may need a membership.
 	refreshStatements []string
 }
 
@@ -87,17 +89,39 @@ func Restore(ctx context.Context, dsn string, source io.Reader, connectionCount 
 	if err := r.runStatements(ctx); err != nil {
 		return 0, errors.Join(err, r.dropCreatedObjects(ctx, dsn))
 	}
-	r.refreshViews(ctx)
 	return r.rowCount.Load(), nil
 }
 
-// refreshViews only warns of a failure. The dumped rows may be ones on which the query of a view has never succeeded.
-func (r *restorer) refreshViews(ctx context.Context) {
+func (r *restorer) finishRestore(ctx context.Context) error {
+	if len(r.refreshStatements) == 0 {
+		return r.applySettings(ctx, r.propertyStatements, r.databaseStatements)
+	}
+	if err := r.applySettings(ctx, r.propertyStatements, nil); err != nil {
+		return err
+	}
+	// A created role cannot be dropped while it owns the public schema, or has a privilege that those statements gave it.
+	for _, name := range r.createdRoleNames {
+		r.lastDropStatements = slices.Insert(r.lastDropStatements, 0, "REASSIGN OWNED BY "+name+" TO CURRENT_USER; DROP OWNED BY "+name)
+	}
 	for _, statement := range r.refreshStatements {
-		if err := r.executeStatement(ctx, statement, nil); err != nil {
-			slog.Warn("a materialized view stays unpopulated", "statement", strings.TrimSpace(statement), "error", err)
+		if err := r.refreshView(ctx, statement); err != nil {
+			return fmt.Errorf("%s: %w", strings.TrimSpace(statement), err)
 		}
 	}
+	return r.applySettings(ctx, nil, r.databaseStatements)
+}
+
+// refreshView only warns if the query of the view fails. The dumped rows may be ones on which it has never succeeded.
+func (r *restorer) refreshView(ctx context.Context, statement string) error {
+	err := r.executeStatement(ctx, statement, nil)
+	for attemptCount := 1; sqlclient.GetSQLState(err) == pgerrcode.SerializationFailure && attemptCount < maxBatchAttempts; attemptCount++ {
+		err = r.executeStatement(ctx, statement, nil)
+	}
+	if code := sqlclient.GetSQLState(err); code == "" || isOutcomeUnknown(code) || pgerrcode.IsTransactionRollback(code) {
+		return err
+	}
+	slog.Warn("a materialized view stays unpopulated", "statement", strings.TrimSpace(statement), "error", err)
+	return nil
 }
 
 func (r *restorer) runStatements(ctx context.Context) error {
@@ -111,7 +135,7 @@ func (r *restorer) runStatements(ctx context.Context) error {
 			if expectedRowCount != r.rowCount.Load() {
 				return fmt.Errorf("the dump declares %d rows, but holds %d", expectedRowCount, r.rowCount.Load())
 			}
-			return r.applySettings(ctx)
+			return r.finishRestore(ctx)
 		}
 		if (line == headerLine || line == settingsStartLine || line == settingsEndLine) && statement == "" {
 			continue
@@ -131,8 +155,9 @@ func (r *restorer) runStatements(ctx context.Context) error {
 	}
 }
 
-func (r *restorer) applySettings(ctx context.Context) error {
-	if len(r.propertyStatements)+len(r.databaseStatements) == 0 {
+// applySettings runs its statements in one transaction.
+func (r *restorer) applySettings(ctx context.Context, propertyStatements, databaseStatements []string) error {
+	if len(propertyStatements)+len(databaseStatements) == 0 {
 		return nil
 	}
 	connection := <-r.connections
@@ -141,9 +166,9 @@ func (r *restorer) applySettings(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	statements := r.propertyStatements
+	statements := propertyStatements
 	if string(results[0].Rows[0][0]) == "t" {
-		statements = append(statements, r.databaseStatements...)
+		statements = slices.Concat(statements, databaseStatements)
 	}
 	ctx, cancel := delayCancellation(ctx)
 	defer cancel()
@@ -182,6 +207,10 @@ func (r *restorer) runStatement(ctx context.Context, statement string) error {
 		}
 	case node.GetAlterDatabaseSetStmt() != nil || strings.HasPrefix(statement, catalog.DatabaseGrantPrefix):
 		r.databaseStatements = append(r.databaseStatements, statement)
+		// The dumps of release 0.4 and earlier do not repeat the setting for the session.
+		if affectsResults(node.GetAlterDatabaseSetStmt().GetSetstmt().GetName()) {
+			return r.executeOnAllConnections(ctx, strings.TrimPrefix(statement, alterDatabasePrefix))
+		}
 	case node.GetVariableSetStmt() != nil || strings.HasPrefix(statement, catalog.LegacyDefinitionsPrefix):
 		return r.executeOnAllConnections(ctx, statement)
 	case changed.kind != "":

@@ -44,9 +44,10 @@ func (t *Table) FormatDefinition() string {
 	return "CREATE TABLE " + formatShortName(t) + " (\n    " + strings.Join(elements, ",\n    ") + "\n)" + t.GetPrimaryIndex().formatOptions()
 }
 
-// HasConstraintName reports whether an index, a foreign key or a CHECK constraint of t has name.
+// HasConstraintName reports whether a key, a foreign key or a CHECK constraint of t has name.
 func (t *Table) HasConstraintName(name string) bool {
-	return t.FindIndex(name) != nil || t.FindForeignKey(name) != nil || t.FindCheck(name) != nil
+	index := t.FindIndex(name)
+	return index != nil && index.IsConstraint || t.FindForeignKey(name) != nil || t.FindCheck(name) != nil
 }
 
 // isRepeatedKey reports whether index is a constraint with the columns of an earlier one. CREATE TABLE of PostgreSQL would drop it.
