@@ -49,3 +49,43 @@ func testConcurrentGrantAndComment(t *testing.T, c *cluster.Cluster) {
 	f.expect("SELECT has_table_privilege('@_reader', '@', 'SELECT'), has_table_privilege('@_reader', '@', 'DELETE')", "t|f")
 	f.expect("SELECT obj_description('@'::regclass), col_description('@'::regclass, 2), obj_description('@_pkey'::regclass)", "table|column|index")
 }
+
+func TestImportAdvancesQualifiedAndRestartedSequences(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, sqltest.StartCluster(t), `CREATE SEQUENCE @_a; CREATE SEQUENCE @_b; CREATE TABLE @ (id int GENERATED ALWAYS AS IDENTITY,
+		a bigint DEFAULT pg_catalog.nextval('@_a'), b int DEFAULT CAST(nextval('@_b') AS int))`)
+	f.options.Columns = []string{"a", "b"}
+	input, err := f.scanContents("1,5\n2,6\n")
+	require.NoError(t, err)
+	// The lock delays only the publication.
+	f.MustRun(f.expand("BEGIN; LOCK TABLE @ IN SHARE MODE"))
+	result := make(chan error, 1)
+	go func() {
+		_, err := Run(t.Context(), f.options, input)
+		result <- err
+	}()
+	sqltest.Connect(t, f.options.DSNs[0]).WaitUntil("SELECT count(*) > 0 FROM pg_locks WHERE NOT granted", "t")
+	f.MustRun(f.expand("ALTER TABLE @ ALTER id RESTART; COMMIT"))
+	require.NoError(t, <-result)
+	f.expect("INSERT INTO @ DEFAULT VALUES RETURNING a, b", "3|7\nINSERT 0 1")
+	f.expect("SELECT count(DISTINCT id) FROM @", "3")
+}
+
+func TestShardedImportWithoutRowsFails(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, sqltest.StartCluster(t), "CREATE TABLE @ (id int PRIMARY KEY)")
+	f.options.ShardCount = 2
+	input, err := f.scanContents("")
+	require.NoError(t, err)
+	results := make(chan error, f.options.ShardCount)
+	for index := range f.options.ShardCount {
+		options := f.options
+		options.ShardIndex = index
+		go func() {
+			_, err := Run(t.Context(), options, input)
+			results <- err
+		}()
+	}
+	require.ErrorContains(t, <-results, "nothing to import")
+	require.ErrorContains(t, <-results, "nothing to import")
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -11,13 +12,15 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
 )
 
+var numberPattern = regexp.MustCompile(`^\s*[-+]?\d[\d.,]*\s*$`)
+
 // fileLayout is the column list and the options of the COPY statements for one file.
 type fileLayout struct {
 	// columns is empty for all columns of the table.
 	columns     []string
 	copyOptions []copyformat.Option
-	// unmatchedNames has the names of the header that denote no column, and whose fields are assigned by position.
-	unmatchedNames []string
+	// hasUnknownHeader is set if no name of the header denotes a column.
+	hasUnknownHeader bool
 }
 
 func (o Options) getDefaultLayout() *fileLayout {
@@ -47,11 +50,11 @@ func resolveLayout(options Options, header string, isFirstLine bool) (*fileLayou
 	if err != nil {
 		return nil, err
 	}
-	layout, isInOrder := split.layout, true
+	layout, isInOrder, hasUnknownName := split.layout, true, false
 	var columns []string
 	for index, matches := range split.matches {
 		if len(matches) == 0 {
-			layout.unmatchedNames = append(layout.unmatchedNames, split.names[index])
+			hasUnknownName = true
 		} else if index >= len(options.TargetColumns) || !slices.Contains(matches, options.TargetColumns[index]) {
 			isInOrder = false
 		}
@@ -63,10 +66,12 @@ func resolveLayout(options Options, header string, isFirstLine bool) (*fileLayou
 		return nil, fmt.Errorf("%.80q follows an empty line and names none of the columns %s, so it may be a row: make the header the first line", header, targetList)
 	case len(options.Columns) > 0 && !isInOrder:
 		return nil, fmt.Errorf("the header %.80q has another order than --columns %s: correct --columns, or omit it to match by name", header, targetList)
+	case len(options.Columns) > 0 && len(columns) == 0 && slices.ContainsFunc(split.names, numberPattern.MatchString):
+		return nil, fmt.Errorf("%.80q names none of the columns %s and has a number, so it may be a row: add a header, or omit --header", header, targetList)
 	case len(options.Columns) > 0:
-		layout.unmatchedNames = nil
+		layout.hasUnknownHeader = len(columns) == 0
 		return layout, nil
-	case isInOrder && len(split.names) == len(options.TargetColumns):
+	case isInOrder && !hasUnknownName && len(split.names) == len(options.TargetColumns):
 		return layout, nil
 	case !utf8.ValidString(header) || strings.Contains(header, "\x00"):
 		return nil, errors.New("the header is not UTF-8 text: save the file as UTF-8, or pass --encoding")
@@ -146,12 +151,25 @@ func (s splitHeader) checkNames(targetList string) error {
 	return nil
 }
 
+// checkUnknownHeaders takes a header without any name of a column for a row, unless all files agree in it.
+func checkUnknownHeaders(files []*inputFile, scans []fileScan) error {
+	unknownIndex := slices.IndexFunc(scans, func(scan fileScan) bool { return scan.layout.hasUnknownHeader })
+	if unknownIndex < 0 {
+		return nil
+	}
+	unknown := scans[unknownIndex]
+	for index, scan := range scans {
+		if scan.header != "" && !slices.Equal(scan.config.SplitHeader(scan.header), unknown.config.SplitHeader(unknown.header)) {
+			return fmt.Errorf("the first line of %s, %.80q, names no column and differs from that of %s, so one may be a row: give each file a header",
+				files[unknownIndex].name, unknown.header, files[index].name)
+		}
+	}
+	return nil
+}
+
 // listWarnings describes how the file may be read otherwise than its author meant.
 func (s *fileScan) listWarnings(targetColumns []string) (warnings []string) {
 	layout := s.layout
-	if len(layout.unmatchedNames) > 0 {
-		warnings = append(warnings, fmt.Sprintf("has the header fields %.80q, which name no column, so its fields are assigned by position", layout.unmatchedNames))
-	}
 	missing := slices.DeleteFunc(slices.Clone(targetColumns), func(name string) bool { return slices.Contains(layout.columns, name) })
 	if len(layout.columns) > 0 && len(missing) > 0 {
 		warnings = append(warnings, fmt.Sprintf("lacks the columns %q, which get their defaults", missing))

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"sync"
@@ -152,6 +153,8 @@ func Run(ctx context.Context, options Options, input Input) (result Result, err 
 			lastSuccessTime = time.Now()
 		}
 		switch {
+		case err == nil && i.status.state == stateSucceeded && i.status.rowCount == 0 && options.ShardCount > 1:
+			return result, fmt.Errorf("nothing to import: there are no rows in the files of all %d shards", options.ShardCount)
 		case err == nil && i.status.state == stateSucceeded:
 			result.RowCount, result.SentRowCount = i.status.rowCount, i.sentRowCount.Load()
 			return result, nil

@@ -73,6 +73,9 @@ func ScanFiles(ctx context.Context, options Options, names []string) (Input, err
 	if err := group.Wait(); err != nil {
 		return Input{}, sqlclient.ExplainError(err)
 	}
+	if err := checkUnknownHeaders(files, scans); err != nil {
+		return Input{}, err
+	}
 	largest := slices.MaxFunc(append([]fileScan{{config: config}}, scans...), func(a, b fileScan) int { return cmp.Compare(a.rowCount, b.rowCount) })
 	input := Input{GetSample: func() []byte { return sample.format(largest.config) }, sampleLayout: largest.layout}
 	fingerprint := sha256.New()

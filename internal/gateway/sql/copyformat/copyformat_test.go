@@ -101,6 +101,8 @@ var readTests = []struct{ options, input, expected string }{
 	{"format=csv", "1,\"a\nb\",\nx,c,\n", `22P02 COPY orders, line 3, column id: "x": invalid input syntax`},
 	{"format=csv", "id,name,ordered_on\n", "22P04 COPY orders, line 1: HEADER"},
 	{"format=csv", "id,title,day\n", `22P02 COPY orders, line 1, column id: "id": HEADER`},
+	{"format=csv", "Name,Ordered On,id\n", "22P04 COPY orders, line 1: holds the column names"},
+	{"format=csv header encoding=win1252", "\ufeffid,name,ordered_on\n1,é,\n", "22P04 COPY orders, line 1: byte order mark of UTF-8"},
 	{"format=csv header", "sep=;\n", "22P04 COPY orders, line 1: sep="},
 	{"format=csv", "\"1,000\",a,\n", `22P02 COPY orders, line 1, column id: "1,000": thousands separators`},
 	{"format=csv", "1,\xe9,\n", `22021 COPY orders, line 1, column name: "?": ENCODING`},

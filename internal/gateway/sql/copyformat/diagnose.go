@@ -63,12 +63,21 @@ func isSeparatorLine(line []byte) bool {
 }
 
 // checkUnexpectedHeader refuses a CSV row of column names near the start, which text columns would accept.
+// In the first line they may have any order.
 func (r *Reader) checkUnexpectedHeader() error {
 	const maxLineNumber = 5
-	if r.lineNumber > maxLineNumber || !r.config.isCSV() || len(r.fields) < 2 ||
-		!slices.EqualFunc(r.fields, r.config.columns, func(field field, column columnConfig) bool {
-			return normalizeName(string(field.data)) == normalizeName(column.Name)
-		}) {
+	if r.lineNumber > maxLineNumber || !r.config.isCSV() || len(r.fields) < 2 {
+		return nil
+	}
+	var fieldNames, columnNames []string
+	for index, column := range r.config.columns {
+		fieldNames, columnNames = append(fieldNames, normalizeName(string(r.fields[index].data))), append(columnNames, normalizeName(column.Name))
+	}
+	if r.lineNumber == 1 {
+		slices.Sort(fieldNames)
+		slices.Sort(columnNames)
+	}
+	if !slices.Equal(fieldNames, columnNames) {
 		return nil
 	}
 	return newFormatError("the line holds the column names").WithHint(headerHint)

@@ -18,6 +18,11 @@ func (r *Reader) readTextStart() (header []byte, err error) {
 	if err := checkFileSignature(r.input.unread); err != nil {
 		return nil, err
 	}
+	if characterSet := r.config.characterSet; characterSet != nil {
+		if decodedMark, _ := characterSet.NewDecoder().Bytes([]byte(ByteOrderMark)); bytes.HasPrefix(r.input.unread, decodedMark) {
+			return nil, newFormatError("the data starts with the byte order mark of UTF-8, but has another encoding").WithHint("Load it with the encoding UTF8.")
+		}
+	}
 	if rest, hasMark := bytes.CutPrefix(r.input.unread, []byte(ByteOrderMark)); !r.config.mayStartWithMarkAsData() {
 		r.input.unread = rest
 	} else if hasMark && !r.config.IsInDump {

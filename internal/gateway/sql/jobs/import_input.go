@@ -33,7 +33,7 @@ type ImportPart struct {
 	FileName              string
 	// LineOffset is the number of lines of the file before the part.
 	LineOffset int64
-	// IntegerPositions lists the integer columns whose values come from the input. Their limits advance sequences.
+	// IntegerPositions lists the visible integer columns. Their limits advance sequences.
 	IntegerPositions []int
 	// IsRepeatable is set unless the gateway generates some values, which would differ in a second attempt.
 	IsRepeatable bool

@@ -3,7 +3,6 @@ package jobs
 import (
 	"context"
 	"regexp"
-	"strings"
 
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
 	"ordex.invalid/ordex.git/internal/data/types"
@@ -12,8 +11,8 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/sequence"
 )
 
-// castsPattern matches any number of casts.
-var castsPattern = regexp.MustCompile(`^(::[\w.]+)*$`)
+// nextValuePattern matches a call of nextval with any parentheses and casts, and captures the literal of its argument.
+var nextValuePattern = regexp.MustCompile(`^(?:\(|CAST\()*(?:pg_catalog\.)?nextval\(('(?:[^']|'')*')::regclass(?:\)|::[\w.]+| AS [\w.]+)*$`)
 
 // advanceSequences returns, by ID, the definitions with which the sequences of table continue after the values of parts.
 func advanceSequences(ctx context.Context, changes *ddl.Transaction, table *catalog.Table, parts []*bulkpb.Part) (map[uint32]*catalog.Sequence, error) {
@@ -60,7 +59,7 @@ func groupColumnsBySequence(schema *catalog.Catalog, table *catalog.Table) map[u
 	}
 	for position, column := range table.Columns {
 		for _, dependency := range column.DefaultDependencies {
-			if casts, isCall := strings.CutPrefix(column.ExpandDefault(), "nextval("+types.QuoteText(dependency.Name)+"::regclass)"); isCall && castsPattern.MatchString(casts) {
+			if match := nextValuePattern.FindStringSubmatch(column.ExpandDefault()); match != nil && match[1] == types.QuoteText(dependency.Name) {
 				positions[dependency.ID] = append(positions[dependency.ID], position)
 			}
 		}

@@ -92,8 +92,9 @@ func (p *portal) runImportCopy(node *pg.CopyStmt) error {
 		ShardIndex: uint32(options.shardIndex), PartIndex: uint32(options.partIndex),
 		FileName: cmp.Or(options.fileName, "COPY "+job.Table.Name), LineOffset: options.lineOffset, IsRepeatable: !source.target.generatesValues(),
 	}
-	for _, position := range source.target.positions {
-		if job.Table.Columns[position].Type.IsInteger() {
+	// A generated value counts too, since its sequence may be restarted before the rows are published.
+	for position, column := range job.Table.Columns {
+		if column.Type.IsInteger() && !column.Hidden {
 			part.IntegerPositions = append(part.IntegerPositions, position)
 		}
 	}
