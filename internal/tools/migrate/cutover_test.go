@@ -78,10 +78,8 @@ func TestSourceWithOtherHistoryIsRefused(t *testing.T) {
 	if _, err := postgres.FindBinaryDirectory(); err != nil && os.Getenv("CI") == "" {
 		t.Skip(err)
 	}
-	// The server's user cannot enter t.TempDir.
-	directory, err := os.MkdirTemp("", "ordex-source-")
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = os.RemoveAll(directory) })
+	directory := t.TempDir()
+	require.NoError(t, os.Chmod(filepath.Dir(directory), 0o755)) // The server may run as another user.
 	startServer := func() *postgres.Server {
 		server, err := postgres.Start(t.Context(), postgres.Options{Settings: sourceServerSettings, Directory: directory})
 		require.NoError(t, err)
