@@ -18,6 +18,8 @@ const (
 	capacityStepBytes = 8 << 20
 	// rowCopyCount copies of a wide row can be allocated during one step, by it and by the network.
 	rowCopyCount = 17
+	// A background step waits until backgroundCopyCount copies fit.
+	backgroundCopyCount = 12
 	// The cache grows by a step once the headroom has allowed that for capacityGrowthDelay.
 	capacityGrowthDelay = 5 * time.Second
 )
@@ -81,10 +83,10 @@ func (s *server) shrinkCachesLocked(headroomBytes int64) {
 }
 
 // freeMemoryForRow precedes a step that copies a wide row. Its copies are allocated faster than a collection would react.
-func (s *server) freeMemoryForRow(rowBytes int64) {
+func (s *server) freeMemoryForRow(rowBytes int64) (hasHeadroom bool) {
 	copyBytes := rowCopyCount * min(rowBytes, s.memory.getMaxRowBytes())
 	if s.getMemoryHeadroomBytes() >= minHeadroomBytes+copyBytes {
-		return
+		return true
 	}
 	s.capacity.mutex.Lock()
 	s.shrinkCachesLocked(minHeadroomBytes + copyBytes)
@@ -93,6 +95,7 @@ func (s *server) freeMemoryForRow(rowBytes int64) {
 		debug.FreeOSMemory()
 		malloc.ReleaseFreeMemory()
 	}
+	return s.getMemoryHeadroomBytes() >= copyBytes/rowCopyCount*backgroundCopyCount
 }
 
 func (s *server) getMemoryHeadroomBytes() int64 {

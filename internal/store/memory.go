@@ -17,7 +17,7 @@ import (
 const (
 	minMemoryLimitBytes = 128 << 20
 	// Beside baseBytes for the binary, Pebble and the runtime, the network, the log and one widerows step each hold several copies of a row.
-	baseBytes, limitBytesPerRowByte = 64 << 20, 29
+	baseBytes, limitBytesPerRowByte = 64 << 20, 24
 	// Below smallLimitBytes, the page cache is too small to make space for both a burst of the heap and further memtables.
 	smallLimitBytes = 192 << 20
 	// defaultLimitPercent of the machine's memory leaves the rest for the kernel's sockets and file buffers.
@@ -78,9 +78,11 @@ func getBlockCacheBytes(cacheBytes int64) int64 {
 
 func (m memoryPlan) getReadBufferBytes() int64 { return m.heapBytes / 3 }
 
+func (m memoryPlan) getNetworkBufferBytes() int64 { return m.heapBytes / 8 }
+
 func (m memoryPlan) getWriteBufferBytes() int64 { return m.heapBytes / 8 }
 
-// getMaxRowBytes returns the size of the widest row that fits the limit. For 180 MiB, that is encoding.MaxValueBytes.
+// getMaxRowBytes returns the size of the widest row that fits the limit. For 160 MiB, that is encoding.MaxValueBytes.
 func (m memoryPlan) getMaxRowBytes() int64 { return (m.limitBytes - baseBytes) / limitBytesPerRowByte }
 
 // getRequiredLimitBytes is the inverse of getMaxRowBytes.

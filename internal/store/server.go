@@ -170,6 +170,7 @@ func (s *server) serve(ctx context.Context) (err error) {
 			s.saveCachedKeys(context.WithoutCancel(ctx))
 		}
 	}()
+	s.config.BufferBytes = s.memory.getNetworkBufferBytes()
 	s.node, err = transport.NewNode(s.config.Config)
 	if err != nil {
 		return err

@@ -44,6 +44,7 @@ with their heartbeats. The peaks were 178 to 191 MiB. A follower's report is up 
 
 ## Memory per byte of the widest row
 
-With 24 bytes of the limit per byte, rows of 4 MiB needed 160 MiB. Under load, the stores' peaks were mostly 125 to 152 MiB, but one was 159, and two of about 17 runs reached 161 and 162.
+With 24 bytes of the limit per byte, rows of 4 MiB needed 160 MiB. Under load, the stores' peaks were mostly 125 to 152 MiB, but one was 159, and two of about 17 runs reached 161 and 162. A further run reached 165.
 A store already shrinks its caches and collects before each wide step, so the stated requirement was too low. It is now 29 bytes per byte, or 180 MiB, and a step frees space for
 17 copies instead of 12, which keeps the caches from taking the difference. Reducing the copies themselves was not tried.
+The requirement went back to 160 MiB when the [copies were bounded](../bugs/wide-rows-from-many-gateways-exceed-store-memory.md).

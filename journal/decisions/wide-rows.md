@@ -34,7 +34,7 @@ times its size, and a disk of 64 times its size, which puts five copies in half 
 With rows of 4.19 MB the workload above peaked at 145 of 160 MiB, and with rows of 450 KB, which bypass the budget, at 117 of 128.
 In three runs with rows of 1.55 MB, the disk of 100 MiB kept at least 15 MiB, its reserve.
 
-The factor is measured, not derived. Each connection can still buffer one row, so very many gateways or stalled followers add to it.
+The factor is measured, not derived. [A later fix](../bugs/wide-rows-from-many-gateways-exceed-store-memory.md) bounds the buffers of all accepted connections together.
 
 ## Not chosen
 

@@ -38,6 +38,9 @@ type Config struct {
 	ProxyAddress string
 	// PeerTimeout is how long a peer may stay silent before its connection is closed.
 	PeerTimeout time.Duration
+	// BufferBytes, unless 0, bounds the large frames that the accepted connections of each class are receiving, and
+	// the replies that their peers have not read. One frame may exceed it.
+	BufferBytes int64
 	// Versions defaults to version.Supported. Tests of upgrades set it.
 	Versions version.Range
 	// Network is nil outside simulations.

@@ -41,11 +41,14 @@ type Conn struct {
 	// pendingTaken wakes a reader that waits under backpressure.
 	pendingTaken sync.Cond
 	calls        callTable
+	// blockedBytes is the size of the write that waits for the peer, or 0. On an accepted connection,
+	// backlogBytes is that and the frames behind it.
+	blockedBytes, backlogBytes int
 
-	// blockedBytes is the size of the write that waits for the peer, or 0.
-	blockedBytes atomic.Int64
-	isConnected  atomic.Bool
-	flushes      wait.Coalescer
+	isConnected atomic.Bool
+	flushes     wait.Coalescer
+	// The reader sets these while it waits in reserveInput, and from then until the frame is complete.
+	isAwaitingMemory, isReceivingReservedFrame atomic.Bool
 	// isAwaitingPeer is set by a write and cleared by any sign of life.
 	isAwaitingPeer atomic.Bool
 	hasProgressed  atomic.Bool
@@ -145,6 +148,7 @@ func (c *Conn) appendFrameLocked(kind frameKind, method Method, prefix []byte, p
 		data = append(data, part...)
 	}
 	c.pending.Data = data
+	c.updateBacklogLocked()
 	return nil
 }
 
@@ -199,7 +203,11 @@ func (c *Conn) writeUntilEmpty(output *bytepool.Buffer) {
 			return
 		}
 		if len(unsent) > 0 {
-			c.blockedBytes.Store(int64(len(output.Data)))
+			if !c.isDialer {
+				// The peer gets a whole tick to read.
+				c.hasProgressed.Store(true)
+			}
+			c.setBlockedBytes(len(output.Data))
 			go c.finishBlockedWrite(output, unsent)
 			return
 		}
@@ -209,12 +217,13 @@ func (c *Conn) writeUntilEmpty(output *bytepool.Buffer) {
 
 func (c *Conn) finishBlockedWrite(output *bytepool.Buffer, unsent []byte) {
 	timeout := blockedWriteTimeoutFactor * c.node.config.getPeerTimeout()
-	if err := c.link.socket.writeBlocking(unsent, timeout, func() { c.hasProgressed.Store(true) }); err != nil {
+	err := c.link.socket.writeBlocking(unsent, timeout, func() { c.hasProgressed.Store(true) })
+	c.setBlockedBytes(0)
+	if err != nil {
 		c.cancel(err)
 		return
 	}
 	output.Release()
-	c.blockedBytes.Store(0)
 	c.writeUntilEmpty(c.takePending())
 }
 
@@ -248,6 +257,7 @@ func (c *Conn) run(l *link) {
 	r := &receiver{conn: c}
 	c.cancel(l.socket.watchInput(r.readAvailable))
 	l.socket.Close()
+	r.releaseInput()
 	c.failCalls(fmt.Errorf("%w: %s: %s", ErrConnectionLost, l.socket.RemoteAddr(), context.Cause(c.ctx).Error()))
 	c.queuedCalls.Wait()
 	r.closeHandlers()
@@ -265,6 +275,7 @@ func (c *Conn) checkPeer() {
 // spoken since the last write, so an idle connection carries no traffic. Acceptors rely on TCP keepalive.
 func (c *Conn) checkLiveness() {
 	if !c.isDialer {
+		c.checkHeldMemory()
 		return
 	}
 	c.mutex.Lock()

@@ -47,6 +47,7 @@ type Node struct {
 	goroutines sync.WaitGroup
 	warnings   rate.Sometimes
 	paths      paths
+	memory     nodeMemory
 
 	partitions        [partitionCount]partition
 	wrapParallelCalls func(serve func())
@@ -74,6 +75,7 @@ func NewNode(config Config) (*Node, error) {
 		peers:    map[peerKey]*Peer{}, connections: map[*Conn]struct{}{},
 		wrapParallelCalls: func(serve func()) { serve() },
 	}
+	n.memory.initialize(config.BufferBytes)
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	n.HandleCall(methodDescribe, n.describeSelf)
 	n.enableRelays()

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,8 +51,11 @@ func (n *Node) getHandler(method Method) handler {
 type receiver struct {
 	conn *Conn
 	// input holds an incomplete frame between reads, and is nil otherwise.
-	input    *bytepool.Buffer
-	handlers []boundHandler
+	input *bytepool.Buffer
+	// If reservedBytes is not 0, input holds only a frame of reservedFrameBytes.
+	reservedBytes      int64
+	reservedFrameBytes int
+	handlers           []boundHandler
 	// needsFlush reports that the current burst may have appended frames.
 	needsFlush bool
 }
@@ -86,8 +90,9 @@ func (r *receiver) fillInput() error {
 	if r.input == nil {
 		r.input = bytepool.Acquire(readBufferBytes)
 	}
-	for data := r.input.Data; len(data) < cap(data); data = r.input.Data {
-		count, err := r.conn.link.stream.Read(data[len(data):cap(data)])
+	end := cmp.Or(r.reservedFrameBytes, cap(r.input.Data))
+	for data := r.input.Data; len(data) < end; data = r.input.Data {
+		count, err := r.conn.link.stream.Read(data[len(data):end])
 		if count > 0 {
 			r.input.Data = data[:len(data)+count]
 			r.conn.hasProgressed.Store(true)
@@ -97,24 +102,40 @@ func (r *receiver) fillInput() error {
 			return err
 		}
 	}
+	r.conn.isReceivingReservedFrame.Store(false)
 	return nil
 }
 
 // handleInput dispatches the complete frames in the input buffer as one burst, and keeps the rest.
 func (r *receiver) handleInput() error {
 	rest, missingBytes, err := r.dispatchFrames(r.input.Data)
+	mayHaveReplies := r.needsFlush
 	r.endBurst()
 	switch {
 	case len(rest) == 0:
-		r.input.Release()
-		r.input = nil
+		r.releaseInput()
 	case len(rest) < len(r.input.Data):
 		r.input.Data = append(r.input.Data[:0], rest...)
-		fallthrough
-	default:
-		r.input = r.input.Grow(missingBytes)
 	}
-	return err
+	if mayHaveReplies && !r.conn.isDialer {
+		r.conn.waitUntilWritable()
+	}
+	if len(rest) == 0 || r.reservedBytes != 0 {
+		return err
+	}
+	if r.reservedBytes, err = r.conn.reserveInput(len(rest) + missingBytes); err != nil {
+		return err
+	} else if r.reservedBytes != 0 {
+		r.reservedFrameBytes = len(rest) + missingBytes
+	}
+	r.input = r.input.Grow(missingBytes)
+	return nil
+}
+
+func (r *receiver) releaseInput() {
+	r.input.Release()
+	r.conn.releaseInput(r.reservedBytes)
+	r.input, r.reservedBytes, r.reservedFrameBytes = nil, 0, 0
 }
 
 // dispatchFrames returns the incomplete frame at the end of data and how many bytes it lacks.
@@ -186,9 +207,6 @@ func (r *receiver) endBurst() {
 		r.conn.Flush()
 	}
 	r.conn.isFlushDeferred = false
-	if !r.conn.isDialer {
-		r.conn.waitUntilWritable()
-	}
 }
 
 // DeferFlush replaces the flush after the current burst by one within maxDelay, for a caller that expects

@@ -52,7 +52,7 @@ func (b *FileBuilder) add(entry Entry) error {
 	b.lastKey = append(b.lastKey[:0], entry.Key...)
 	b.digest = extendDigest(b.digest, entry.Key, entry.Value)
 	b.widestEntryBytes = max(b.widestEntryBytes, entry.Size())
-	reservation := b.WideRows.Reserve(entry.Size())
+	reservation := b.WideRows.ReserveInBackground(entry.Size())
 	defer reservation.Release()
 	return b.writer.Add(entry.Key, entry.Value)
 }
@@ -140,7 +140,7 @@ func (b *FileBuilder) Commit() (*files.File, error) {
 // verify reads the file back. Its input is about to be deleted, and a fault of the encoder would affect all replicas alike.
 func (b *FileBuilder) verify(file *files.File) error {
 	const yieldInterval = 128
-	reservation := b.WideRows.Reserve(b.widestEntryBytes)
+	reservation := b.WideRows.ReserveInBackground(b.widestEntryBytes)
 	defer reservation.Release()
 	entries := segment.NewIterator(file.Device, file.Index, segment.IteratorOptions{})
 	var digest uint64

@@ -98,6 +98,9 @@ func (e *exporter) addView() (err error) {
 	for _, span := range e.request.Move.Spans {
 		e.delta.ScanVersions(e.group.getSpace(spaceVersions), span.Start, span.End, func(stored disk.Version) bool {
 			version := layout.DecodeVersion(stored)
+			// The destination may be this store, and needs the budget to apply the version.
+			reservation := e.group.engine.WideRows.ReserveInBackground(version.Size())
+			reservation.Release()
 			err = errors.Join(e.pacer.step(version.Size()), e.addVersion(version))
 			return err == nil
 		})

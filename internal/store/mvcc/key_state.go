@@ -12,6 +12,7 @@ import (
 	"ordex.invalid/ordex.git/internal/store/intents"
 	"ordex.invalid/ordex.git/internal/store/layout"
 	"ordex.invalid/ordex.git/internal/store/reads"
+	"ordex.invalid/ordex.git/internal/store/widerows"
 )
 
 // maxInlineReadTime is the wait for the delta's files after which ReadKey leaves the delta to callers that may block, for slowDeltaPeriod.
@@ -146,6 +147,15 @@ func (r KeyReader) readDelta(view *View, state *KeyState, key []byte, readsSpill
 	if readsVersion && !r.ReadsValues {
 		state.Entry = layout.DecodeVersion(delta.PeekNewest(g.getSpace(spaceVersions), key))
 	} else if readsVersion {
+		var wideRow widerows.Reservation
+		defer wideRow.Release()
+		delta.AdmitValue = func(valueBytes int) error {
+			if valueBytes >= widerows.MinBytes && !r.MayBlock {
+				return reads.ErrWouldBlock
+			}
+			wideRow = g.engine.WideRows.Reserve(valueBytes)
+			return nil
+		}
 		state.Entry = layout.DecodeVersion(delta.GetVersion(g.getSpace(spaceVersions), key, disk.MaxTimestamp))
 		state.Value = bytes.Clone(state.Value)
 	}

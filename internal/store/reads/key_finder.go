@@ -8,6 +8,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/segment"
 	"ordex.invalid/ordex.git/internal/store/files"
 	"ordex.invalid/ordex.git/internal/store/layout"
+	"ordex.invalid/ordex.git/internal/store/widerows"
 )
 
 // ErrWouldBlock means that a read needs a device, and its caller may not wait.
@@ -16,7 +17,7 @@ var ErrWouldBlock = errors.New("the read would wait for a device")
 // FindSettledKeys returns those of the ascending keys that the files of list have, in any order. It reads the pages
 // that are not cached together, and waits for them.
 func (s *Service) FindSettledKeys(list *layout.List, keys [][]byte) ([][]byte, error) {
-	f := s.newKeyFinder(list, false)
+	f := s.newKeyFinder(list, false, true)
 	defer f.release()
 	for _, key := range keys {
 		if err := f.addKey(key); err != nil {
@@ -29,7 +30,7 @@ func (s *Service) FindSettledKeys(list *layout.List, keys [][]byte) ([][]byte, e
 
 // FindSettledKey reports whether the files of list have key and, with readsValue, returns a copy of its value.
 func (s *Service) FindSettledKey(list *layout.List, key []byte, readsValue, mayBlock bool) (value []byte, exists bool, err error) {
-	f := s.newKeyFinder(list, readsValue)
+	f := s.newKeyFinder(list, readsValue, mayBlock)
 	defer f.release()
 	err = f.addKey(key)
 	if err == nil && len(f.waiting) > 0 && !mayBlock {
@@ -43,9 +44,9 @@ func (s *Service) FindSettledKey(list *layout.List, key []byte, readsValue, mayB
 	return f.found[0], true, nil
 }
 
-func (s *Service) newKeyFinder(list *layout.List, findsValues bool) *keyFinder {
+func (s *Service) newKeyFinder(list *layout.List, findsValues, mayBlock bool) *keyFinder {
 	f := keyFinders.Get().(*keyFinder)
-	f.service, f.list, f.findsValues = s, list, findsValues
+	f.service, f.list, f.findsValues, f.mayBlock = s, list, findsValues, mayBlock
 	f.pageFile = nil
 	f.waiting, f.found = nil, nil
 	return f
@@ -53,7 +54,12 @@ func (s *Service) newKeyFinder(list *layout.List, findsValues bool) *keyFinder {
 
 func (f *keyFinder) release() {
 	f.pages.clearPages()
-	keyFinders.Put(f)
+	f.wideRow.Release()
+	// A page can also decode to a wide value.
+	hasWideValue := f.findsValues && len(f.found) > 0 && len(f.found[0]) >= widerows.MinBytes
+	if cap(f.buffer) < widerows.MinBytes && !hasWideValue {
+		keyFinders.Put(f)
+	}
 }
 
 var keyFinders = sync.Pool{New: func() any { return &keyFinder{hasPages: make(chan struct{}, 1)} }}
@@ -62,6 +68,9 @@ type keyFinder struct {
 	service     *Service
 	list        *layout.List
 	findsValues bool
+	mayBlock    bool
+	// wideRow is that of the last wide page.
+	wideRow widerows.Reservation
 	// waiting has the keys whose pages are in pages. found has the existing keys or, with findsValues, their values.
 	waiting, found [][]byte
 	pages          pageSet
@@ -86,6 +95,13 @@ func (f *keyFinder) addKey(key []byte) error {
 	number := file.Index.FindPage(key)
 	if f.pageFile == file && f.pageNumber == number {
 		return f.searchPage(file, number, nil, key)
+	}
+	if pageBytes := file.Index.PageSize(number); pageBytes >= widerows.MinBytes {
+		if !f.mayBlock {
+			return ErrWouldBlock
+		}
+		f.wideRow.Release()
+		f.wideRow = f.service.config.WideRows.Reserve(pageBytes)
 	}
 	f.pageFile, f.buffer = nil, slices.Grow(f.buffer[:0], file.Index.PageSize(number))[:file.Index.PageSize(number)]
 	if f.service.config.PageCache.Get(file.ID, file.Index.PageOffset(number), f.buffer) {

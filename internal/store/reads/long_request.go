@@ -6,13 +6,10 @@ import (
 	"time"
 
 	"ordex.invalid/ordex.git/internal/base/bytepool"
-	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/store/widerows"
 )
 
 const (
-	// unsentPollInterval separates the checks of a connection whose peer reads slowly.
-	unsentPollInterval = 2 * time.Millisecond
 	// A large entry is in memory up to largeEntryCopyCount times: read, decoded, in a span, in the reply, and unsent.
 	largeEntryCopyCount = 5
 )
@@ -118,16 +115,14 @@ func (l *longRequest) advance() error {
 func (l *longRequest) waitForAdmission() error {
 	defer observeSince(admissionSeconds, time.Now())
 	for l.class.admissions.Acquire(l.ctx, 1) == nil {
-		if l.request.conn.GetUnsentBytes() < maxUnsentBytes {
+		if l.request.conn.CanBuffer(maxUnsentBytes) {
 			l.admittedAt = time.Now()
 			l.runTime, l.checked, l.setup = 0, requestTime{}, requestTime{}
 			return nil
 		}
 		l.class.admissions.Release(1)
-		for range wait.Tick(l.ctx, unsentPollInterval) {
-			if l.request.conn.GetUnsentBytes() < maxUnsentBytes {
-				break
-			}
+		if l.request.conn.WaitUntilCanBuffer(l.ctx, maxUnsentBytes) != nil {
+			break
 		}
 	}
 	return errCancelled
@@ -220,6 +215,9 @@ func (l *longRequest) waitForMemory() error {
 		return errCancelled
 	}
 	l.reservedBytes = l.neededBytes
+	if l.wideRowBytes > 0 && l.service.node.WaitForBacklogSpace(l.ctx) != nil {
+		return errCancelled
+	}
 	l.wideRow = l.service.config.WideRows.Reserve(l.wideRowBytes)
 	return l.acquireCore()
 }

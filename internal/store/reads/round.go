@@ -19,7 +19,7 @@ const (
 	flushWork = 1_000_000
 	// blockingGroupSize requests that may wait for the delta share a goroutine.
 	blockingGroupSize = 8
-	// A reply above smallReplyBytes waits while its connection has maxUnsentBytes.
+	// A reply above smallReplyBytes waits while its connection has maxUnsentBytes, or is behind while the node's backlog is full.
 	smallReplyBytes = 16 << 10
 	maxUnsentBytes  = 4 << 20
 	// maxReplyDeferral after the last completion, the device is stalled or the store is idle, and no reply waits for the next.
@@ -159,7 +159,7 @@ func (d *round) completeRequest(r *request) {
 		d.lagging = append(d.lagging, r)
 	case r.shouldWait():
 		d.undecided = append(d.undecided, r)
-	case len(r.reply) > smallReplyBytes && r.conn.GetUnsentBytes() >= maxUnsentBytes:
+	case len(r.reply) > smallReplyBytes && !r.conn.CanBuffer(maxUnsentBytes):
 		r.releaseBuffers()
 		r.restart()
 		d.startLongRequest(r)

@@ -57,12 +57,12 @@ func TestSmallestStoreRefusesRowsThatDoNotFit(t *testing.T) {
 	require.ErrorContains(t, importRows(t, c, "documents", []byte("1\t"+strings.Repeat("x", 3_500_000))), "row is too big for the smallest --memory-limit of a store")
 	err := owner.Exec(t.Context(), "INSERT INTO documents VALUES (1, repeat('x', 3500000))").Close()
 	require.Equal(t, pgerrcode.ProgramLimitExceeded, sqltest.GetCode(err), err)
-	owner.Expect("INSERT INTO documents VALUES (1, repeat('x', 2300000))", "INSERT 0 1")
+	owner.Expect("INSERT INTO documents VALUES (1, repeat('x', 2700000))", "INSERT 0 1")
 }
 
 func TestSmallStoreStaysWithinItsLimitWithTheWidestRows(t *testing.T) {
 	t.Parallel()
-	const limitBytes, rowBytes, rowCount, clientCount = 180 << 20, 4_190_000, 16, 8
+	const limitBytes, rowBytes, rowCount, clientCount = 160 << 20, 4_190_000, 16, 8
 	c := startSettlingCluster(t, limitBytes)
 	buildContent := func(id int) []byte {
 		content := make([]byte, rowBytes)
@@ -143,7 +143,7 @@ func TestDumpedRowsNeedAMemoryLimitThatHoldsThem(t *testing.T) {
 	err := copyRows(1, 12<<20)
 	require.Equal(t, pgerrcode.ProgramLimitExceeded, sqltest.GetCode(err))
 	require.ErrorContains(t, err, "--memory-limit")
-	require.NoError(t, copyRows(24, 6_600_000))
+	require.NoError(t, copyRows(24, 7_900_000))
 	waitUntilSettled(t, c)
 	assertStoresStayedWithin(t, c, limitBytes)
 
