@@ -439,10 +439,13 @@ type SpilledTransaction struct {
 	// resolve_key is set instead if its intents are resolved in key order. Those below it are resolved.
 	ResolveKey []byte `protobuf:"bytes,6,opt,name=resolve_key,json=resolveKey,proto3" json:"resolve_key,omitempty"`
 	// last_index is the log index of its last spilled prepare, or 0 if all were undone.
-	LastIndex     uint64 `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	HasLocks      bool   `protobuf:"varint,8,opt,name=has_locks,json=hasLocks,proto3" json:"has_locks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastIndex uint64 `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	HasLocks  bool   `protobuf:"varint,8,opt,name=has_locks,json=hasLocks,proto3" json:"has_locks,omitempty"`
+	// permits_early_keys lets an awaited key be resolved ahead of the log order, and has_early_keys reports that one was. From cluster version 5 on.
+	PermitsEarlyKeys bool `protobuf:"varint,9,opt,name=permits_early_keys,json=permitsEarlyKeys,proto3" json:"permits_early_keys,omitempty"`
+	HasEarlyKeys     bool `protobuf:"varint,10,opt,name=has_early_keys,json=hasEarlyKeys,proto3" json:"has_early_keys,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SpilledTransaction) Reset() {
@@ -520,6 +523,20 @@ func (x *SpilledTransaction) GetLastIndex() uint64 {
 func (x *SpilledTransaction) GetHasLocks() bool {
 	if x != nil {
 		return x.HasLocks
+	}
+	return false
+}
+
+func (x *SpilledTransaction) GetPermitsEarlyKeys() bool {
+	if x != nil {
+		return x.PermitsEarlyKeys
+	}
+	return false
+}
+
+func (x *SpilledTransaction) GetHasEarlyKeys() bool {
+	if x != nil {
+		return x.HasEarlyKeys
 	}
 	return false
 }
@@ -760,7 +777,7 @@ const file_internal_api_storepb_state_proto_rawDesc = "" +
 	"\aview_id\x18\x04 \x01(\x06R\x06viewId\x12$\n" +
 	"\x0ehas_whole_view\x18\x05 \x01(\bR\fhasWholeView\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x16\n" +
-	"\x06digest\x18\a \x01(\x06R\x06digest\"\x96\x02\n" +
+	"\x06digest\x18\a \x01(\x06R\x06digest\"\xea\x02\n" +
 	"\x12SpilledTransaction\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.ordex.store.TransactionR\vtransaction\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -771,7 +788,10 @@ const file_internal_api_storepb_state_proto_rawDesc = "" +
 	"resolveKey\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\a \x01(\x04R\tlastIndex\x12\x1b\n" +
-	"\thas_locks\x18\b \x01(\bR\bhasLocksJ\x04\b\x04\x10\x05\"W\n" +
+	"\thas_locks\x18\b \x01(\bR\bhasLocks\x12,\n" +
+	"\x12permits_early_keys\x18\t \x01(\bR\x10permitsEarlyKeys\x12$\n" +
+	"\x0ehas_early_keys\x18\n" +
+	" \x01(\bR\fhasEarlyKeysJ\x04\b\x04\x10\x05\"W\n" +
 	"\x0fLogLocksRequest\x120\n" +
 	"\x06owners\x18\x01 \x03(\v2\x18.ordex.store.LoggedLocksR\x06owners\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\xd7\x01\n" +

@@ -1549,7 +1549,7 @@ type ResolveRequest struct {
 	// max_key_count, unless 0, replaces the size of a step. From cluster version 4 on.
 	MaxKeyCount uint32 `protobuf:"varint,40,opt,name=max_key_count,json=maxKeyCount,proto3" json:"max_key_count,omitempty"`
 	// awaited_key, unless empty, limits the request to the spilled intents of that key, and to transactions whose
-	// resolution in key order has begun. From cluster version 4 on.
+	// resolution has begun, in key order or with permits_early_keys. From cluster version 4 on.
 	AwaitedKey []byte `protobuf:"bytes,41,opt,name=awaited_key,json=awaitedKey,proto3" json:"awaited_key,omitempty"`
 	// folds are commits whose escrow updates become versions, in this order. The leader adds them, and they count only in an entry of
 	// fold_term. The resolution of a commit with unfolded updates is ignored. From cluster version 4 on.

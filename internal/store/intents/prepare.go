@@ -100,6 +100,9 @@ func isVersion1(request *storepb.PrepareRequest) bool { return request.ReadTimes
 // isVersion4 reports whether request was logged at cluster version 4 or later.
 func isVersion4(request *storepb.PrepareRequest) bool { return request.CheckedTerm != 0 }
 
+// isVersion5 reports whether request was logged at cluster version 5 or later.
+func isVersion5(request *storepb.PrepareRequest) bool { return request.LocksEscrowUpdates }
+
 // repackWrites makes request hold only writes, which are views into it and remain so. No write has
 // grown, so each overwrites only bytes that were already copied.
 func repackWrites(request *storepb.PrepareRequest, writes []storepb.Write) {

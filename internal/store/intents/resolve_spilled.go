@@ -56,6 +56,12 @@ func (c *Command) isSpilledIndexShared(indexID uint32) bool {
 func (c *Command) resolveInLogOrder(record *storepb.SpilledTransaction, timestamp uint64, budget *int) (nextIndex uint64) {
 	table, id := c.table, record.Transaction.Id
 	space := table.getSpace(spaceSpilledPrepares)
+	type spilledPrepare struct {
+		request  *storepb.PrepareRequest
+		writes   []storepb.Write
+		logIndex uint64
+	}
+	var prepares []spilledPrepare
 	c.versions.GetCursor().ScanRecords(space, appendPrepareName(nil, id, record.ResolveIndex), appendPrepareName(nil, id, math.MaxUint64), func(name, value []byte) bool {
 		if *budget <= 0 {
 			nextIndex = getLogIndex(name)
@@ -66,6 +72,15 @@ func (c *Command) resolveInLogOrder(record *storepb.SpilledTransaction, timestam
 			c.err = err
 			return false
 		}
+		prepares = append(prepares, spilledPrepare{request, writes, getLogIndex(name)})
+		*budget -= len(writes) + len(value)/bytesPerKeyOfWork
+		return true
+	})
+	for _, next := range prepares {
+		writes := next.writes
+		if record.HasEarlyKeys {
+			writes = slices.DeleteFunc(writes, func(write storepb.Write) bool { return c.isResolvedEarly(next.request, write) })
+		}
 		if timestamp != 0 {
 			table.recent.addCommit(table.recent.addKeys(writes...), timestamp)
 		}
@@ -74,11 +89,23 @@ func (c *Command) resolveInLogOrder(record *storepb.SpilledTransaction, timestam
 				c.versions.PutVersion(write, timestamp)
 			}
 		}
-		c.deleteSpilledPrepare(request, writes, getLogIndex(name))
-		*budget -= len(writes) + len(value)/bytesPerKeyOfWork
-		return true
-	})
+		c.deleteSpilledPrepare(next.request, writes, next.logIndex)
+	}
 	return nextIndex
+}
+
+// isResolvedEarly reports whether resolveAwaitedKey has removed the intent of a write of request. Its version must not be written again,
+// possibly after a newer one has been merged, and another transaction may have spilled the key under the same sequence.
+func (c *Command) isResolvedEarly(request *storepb.PrepareRequest, write storepb.Write) bool {
+	if isInLockSpace(write.Kind) {
+		return false
+	}
+	version := c.versions.GetCursor().GetBoundedVersion(c.table.getSpace(spaceSpilledIntents), write.Key, uint64(request.Sequence))
+	if version.Value == nil {
+		return true
+	}
+	ownerID, _ := decodeSpilledIntent(version)
+	return ownerID != request.Transaction.Id
 }
 
 // resolveInKeyOrder returns the first key that it leaves, or nil.
@@ -112,12 +139,27 @@ func (c *Command) resolveInKeyOrder(record *storepb.SpilledTransaction, timestam
 	return nextKey
 }
 
-// resolveAwaitedKey resolves one key ahead of the others, so that its next writer need not wait for all of them. A resolution
-// in log order would write its version again, possibly after a newer one has been merged.
+// resolveAwaitedKey resolves one key ahead of the others, so that its next writer need not wait for all of them.
 func (c *Command) resolveAwaitedKey(owner *Transaction, key []byte, timestamp uint64) {
-	if len(owner.spilled.GetResolveKey()) > 0 && IsValidKey(key) {
-		c.table.recent.addUnfiltered(timestamp)
-		c.resolveSpan(owner.Record.Id, key, AppendSuccessor(nil, key), timestamp, true, new(1))
+	record := owner.spilled
+	if !owner.isBeingResolved() || len(record.ResolveKey) == 0 && !record.PermitsEarlyKeys || !IsValidKey(key) {
+		return
+	}
+	c.table.recent.addUnfiltered(timestamp)
+	c.resolveSpan(owner.Record.Id, key, AppendSuccessor(nil, key), timestamp, true, new(1))
+	if record.HasLocks {
+		space := c.table.getSpace(spaceSpilledLocks)
+		c.versions.GetCursor().ScanKeyVersions(space, key, disk.MaxTimestamp, func(version disk.Version) {
+			if ownerID, lock := decodeSpilledIntent(version); ownerID == owner.Record.Id {
+				c.batch.DeleteVersion(space, key, version.Timestamp, len(lock.Value))
+			}
+		})
+	}
+	if len(record.ResolveKey) == 0 && !record.HasEarlyKeys {
+		record = proto.CloneOf(record)
+		record.HasEarlyKeys = true
+		c.putSpilledRecord(record)
+		c.resolved = append(c.resolved, removal{owner: owner, spilled: record})
 	}
 }
 

@@ -68,7 +68,7 @@ func TestKeyOrderResolutionSurvivesInterleavedCommands(t *testing.T) {
 	}
 }
 
-func TestAwaitedKeyIsResolvedAheadOnlyInKeyOrder(t *testing.T) {
+func TestAwaitedKeyOfVersion4IsResolvedAheadOnlyInKeyOrder(t *testing.T) {
 	for usesKeyOrder, expected := range map[bool]storepb.Code{true: storepb.Code_CODE_CONFLICT, false: storepb.Code_CODE_BLOCKED} {
 		limits := DefaultLimits
 		limits.TransactionBytes, limits.CommandKeys = 0, 2*stepShare
@@ -91,5 +91,42 @@ func TestAwaitedKeyIsResolvedAheadOnlyInKeyOrder(t *testing.T) {
 		g.resolveFully(3, timestamp+1)
 		require.Equal(t, usesKeyOrder, len(g.listStored(testVersionSpace.Kind)) > keyCount)
 		require.Empty(t, g.listStored(spaceSpilledIntents))
+	}
+}
+
+func TestAwaitedKeyIsResolvedAheadOfTheLogOrder(t *testing.T) {
+	const keyCount = 20
+	for _, timestamp := range []uint64{0, 5} {
+		limits := DefaultLimits
+		limits.TransactionBytes, limits.CommandKeys = 0, 2*stepShare
+		g, key := newTestGroup(t, limits), buildKey(1, 15)
+		spill := func(id uint64, sequence uint32, write storepb.Write) storepb.Code {
+			request := buildPrepare(id, sequence, write)
+			request.ReadTimestamp, request.LocksEscrowUpdates = 5, true
+			return g.applyPrepare(request).GetCode()
+		}
+		for value := range keyCount {
+			spill(1, uint32(1+value), newPut(buildKey(1, value), "first"))
+		}
+		spill(1, keyCount+1, storepb.Write{Kind: storepb.LockUpdate, Key: key})
+		spill(1, keyCount+2, newPut(key, "last"))
+		require.False(t, g.applyResolveStep(1, timestamp, true))
+		g.applyEntry(func() {
+			g.command.Resolve(&storepb.ResolveRequest{Resolutions: []*storepb.Resolution{{TransactionId: 1, CommitTimestamp: timestamp}}, AwaitedKey: key}, true)
+		})
+		g.crash()
+		// This intent has the sequence of the one that it replaces.
+		require.Equal(t, storepb.Code_CODE_OK, spill(2, 16, newPut(key, "later")))
+		require.Equal(t, storepb.Code_CODE_BLOCKED, spill(2, 17, newPut(buildKey(1, 16), "later")))
+		g.resolveFully(1, timestamp)
+		g.resolveFully(2, 6)
+
+		expected := map[string]string{fmt.Sprintf("%x@6", key): "later"}
+		for value := 0; timestamp != 0 && value < keyCount; value++ {
+			expected[fmt.Sprintf("%x@5", buildKey(1, value))] = map[bool]string{false: "first", true: "last"}[value == 15]
+		}
+		require.Equal(t, expected, g.listStored(testVersionSpace.Kind))
+		require.Empty(t, g.listStored(spaceSpilledIntents))
+		require.Empty(t, g.listStored(spaceSpilledLocks))
 	}
 }

@@ -115,6 +115,7 @@ func (c *Command) spill(owner *Transaction, request *storepb.PrepareRequest, wri
 		// The late prepare of a decided transaction may add keys below those that are resolved.
 		record.ResolveKey = encoding.AppendIndexID(nil, 0)
 	}
+	record.PermitsEarlyKeys = record.PermitsEarlyKeys || isVersion5(request)
 	request.PreviousIndex, record.LastIndex = record.LastIndex, c.logIndex
 	c.table.widestPrepareBytes = max(c.table.widestPrepareBytes, len(request.Writes))
 	c.batch.Reserve(2 * len(request.Writes))

@@ -15,7 +15,7 @@ func AbortAndRemoveIntents(t *testing.T, aborted *Transaction) {
 	_, err := aborted.client.Meta.Abort(t.Context(), []*metapb.TransactionRef{metapb.NewTransactionRef(aborted.identity)}, false)
 	require.NoError(t, err)
 	for _, groupID := range aborted.groups.listIDs() {
-		require.NoError(t, aborted.client.applyResolutions(t.Context(), groupID, []*storepb.Resolution{{TransactionId: aborted.identity.Id}}))
+		require.NoError(t, aborted.client.applyResolutions(t.Context(), groupID, []*storepb.Resolution{{TransactionId: aborted.identity.Id}}, nil))
 	}
 }
 
@@ -43,7 +43,7 @@ func (t *Transaction) ConfirmDuplicate(groupID uint32, outcome *storepb.Outcome)
 // LoseLocks makes the leader of key's group forget the locks of a transaction without intents, as its crash would.
 func (t *Transaction) LoseLocks(test *testing.T, key []byte) {
 	owner, _ := t.client.Mirror.GetLatestView().Ranges.Find(key)
-	require.NoError(test, t.client.applyResolutions(test.Context(), owner.GroupID, []*storepb.Resolution{{TransactionId: t.identity.Id}}))
+	require.NoError(test, t.client.applyResolutions(test.Context(), owner.GroupID, []*storepb.Resolution{{TransactionId: t.identity.Id}}, nil))
 }
 
 // ReplayFirstAcquire sends a late copy of a first request that locked key.

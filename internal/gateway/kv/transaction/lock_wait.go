@@ -191,7 +191,7 @@ func (t *Transaction) reportWait(ctx context.Context, groupID uint32, report *me
 	defer cancel()
 	reply, _ := t.client.Meta.WaitForLock(ctx, report)
 	if reply.GetResult() == metapb.LockWaitResult_LOCK_WAIT_RESULT_GRANTED {
-		_ = t.client.applyResolutions(ctx, groupID, reply.Resolutions)
+		_ = t.client.applyResolutions(ctx, groupID, reply.Resolutions, nil)
 	}
 	return t.convertWaitResult(reply.GetResult())
 }

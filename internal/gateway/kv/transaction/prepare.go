@@ -239,7 +239,11 @@ func (f *flush) repeatWhileBlocked(ctx context.Context, request *writeRequest) (
 }
 
 func (f *flush) resolveAndRepeat(ctx context.Context, request *writeRequest, resolutions []*storepb.Resolution) error {
-	if err := f.transaction.client.applyResolutions(ctx, request.groupID, resolutions); err != nil {
+	var awaitedKey []byte
+	if f.transaction.usesLockTables {
+		awaitedKey = request.outcome.GetKey()
+	}
+	if err := f.transaction.client.applyResolutions(ctx, request.groupID, resolutions, awaitedKey); err != nil {
 		return err
 	}
 	call := f.newCall(request)

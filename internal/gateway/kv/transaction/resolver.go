@@ -143,10 +143,15 @@ func newResolveRequest(groupID uint32, resolutions []*storepb.Resolution) *store
 	return &storepb.ResolveRequest{GroupId: groupID, Resolutions: resolutions, InSteps: true}
 }
 
-// applyResolutions returns once the leader has queued the resolutions ahead of all later prepares.
-func (c *Client) applyResolutions(ctx context.Context, groupID uint32, resolutions []*storepb.Resolution) error {
-	for len(resolutions) > 0 {
-		call := c.NewLeaderCall(groupID, storepb.MethodResolve, newResolveRequest(groupID, resolutions))
+// applyResolutions returns once the leader has queued the resolutions ahead of all later prepares. With an awaitedKey, a large
+// transaction gets one step, and then that key is resolved if it can be.
+func (c *Client) applyResolutions(ctx context.Context, groupID uint32, resolutions []*storepb.Resolution, awaitedKey []byte) error {
+	for isFirst := true; len(resolutions) > 0; isFirst = false {
+		request := newResolveRequest(groupID, resolutions)
+		if !isFirst {
+			request.AwaitedKey = awaitedKey
+		}
+		call := c.NewLeaderCall(groupID, storepb.MethodResolve, request)
 		call.Flush()
 		outcome, err := call.Wait(ctx)
 		if err != nil {

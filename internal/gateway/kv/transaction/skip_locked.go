@@ -195,5 +195,5 @@ func (f *flush) checkSkippedKeys(ctx context.Context, request *writeRequest) (is
 	if err != nil || !isOutdated {
 		return true, err
 	}
-	return false, client.applyResolutions(ctx, request.groupID, resolutions)
+	return false, client.applyResolutions(ctx, request.groupID, resolutions, nil)
 }
