@@ -627,8 +627,10 @@ type WriteBarrier struct {
 	Timestamp uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// admits_writers makes the barrier only ask updates to wait. It refuses no commit.
 	AdmitsWriters bool `protobuf:"varint,3,opt,name=admits_writers,json=admitsWriters,proto3" json:"admits_writers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// pauses_all_writers asks inserts, NOWAIT and SKIP LOCKED to wait too. From cluster version 5 on.
+	PausesAllWriters bool `protobuf:"varint,4,opt,name=pauses_all_writers,json=pausesAllWriters,proto3" json:"pauses_all_writers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WriteBarrier) Reset() {
@@ -678,6 +680,13 @@ func (x *WriteBarrier) GetTimestamp() uint64 {
 func (x *WriteBarrier) GetAdmitsWriters() bool {
 	if x != nil {
 		return x.AdmitsWriters
+	}
+	return false
+}
+
+func (x *WriteBarrier) GetPausesAllWriters() bool {
+	if x != nil {
+		return x.PausesAllWriters
 	}
 	return false
 }
@@ -890,8 +899,10 @@ type WriteBarrierChange struct {
 	IsRemoval bool `protobuf:"varint,3,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
 	// admits_writers is that of the WriteBarrier, from cluster version 3 on.
 	AdmitsWriters bool `protobuf:"varint,4,opt,name=admits_writers,json=admitsWriters,proto3" json:"admits_writers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// pauses_all_writers is that of the WriteBarrier.
+	PausesAllWriters bool `protobuf:"varint,5,opt,name=pauses_all_writers,json=pausesAllWriters,proto3" json:"pauses_all_writers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WriteBarrierChange) Reset() {
@@ -948,6 +959,13 @@ func (x *WriteBarrierChange) GetIsRemoval() bool {
 func (x *WriteBarrierChange) GetAdmitsWriters() bool {
 	if x != nil {
 		return x.AdmitsWriters
+	}
+	return false
+}
+
+func (x *WriteBarrierChange) GetPausesAllWriters() bool {
+	if x != nil {
+		return x.PausesAllWriters
 	}
 	return false
 }
@@ -1590,11 +1608,12 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\tis_object\x18\a \x01(\bR\bisObject\x12=\n" +
 	"\rwrite_barrier\x18\b \x01(\v2\x18.ordex.meta.WriteBarrierR\fwriteBarrier\x12%\n" +
 	"\x0eimplicit_names\x18\t \x03(\tR\rimplicitNames\x12#\n" +
-	"\ris_unverified\x18P \x01(\bR\fisUnverified\"z\n" +
+	"\ris_unverified\x18P \x01(\bR\fisUnverified\"\xa8\x01\n" +
 	"\fWriteBarrier\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12%\n" +
-	"\x0eadmits_writers\x18\x03 \x01(\bR\radmitsWriters\"\xd1\x01\n" +
+	"\x0eadmits_writers\x18\x03 \x01(\bR\radmitsWriters\x12,\n" +
+	"\x12pauses_all_writers\x18\x04 \x01(\bR\x10pausesAllWriters\"\xd1\x01\n" +
 	"\vTableChange\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12)\n" +
 	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\x12'\n" +
@@ -1616,13 +1635,14 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"addedNames\x1aB\n" +
 	"\x14RetiredCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9c\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xca\x01\n" +
 	"\x12WriteBarrierChange\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\x06R\rtransactionId\x12\x1d\n" +
 	"\n" +
 	"is_removal\x18\x03 \x01(\bR\tisRemoval\x12%\n" +
-	"\x0eadmits_writers\x18\x04 \x01(\bR\radmitsWriters\"\xc8\x01\n" +
+	"\x0eadmits_writers\x18\x04 \x01(\bR\radmitsWriters\x12,\n" +
+	"\x12pauses_all_writers\x18\x05 \x01(\bR\x10pausesAllWriters\"\xc8\x01\n" +
 	"\x10DatabaseSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12@\n" +
 	"\x06values\x18\x02 \x03(\v2(.ordex.meta.DatabaseSettings.ValuesEntryR\x06values\x12\x1d\n" +

@@ -20,7 +20,9 @@ func (s *state) listTablesWithChangedBarriers(request *metapb.CatalogChange) (ta
 		table.WriteBarrier = nil
 		if !change.IsRemoval {
 			// The commit of request gets the next timestamp.
-			table.WriteBarrier = &metapb.WriteBarrier{TransactionId: change.TransactionId, Timestamp: s.view.Timestamp + 1, AdmitsWriters: change.AdmitsWriters}
+			table.WriteBarrier = &metapb.WriteBarrier{
+				TransactionId: change.TransactionId, Timestamp: s.view.Timestamp + 1, AdmitsWriters: change.AdmitsWriters, PausesAllWriters: change.PausesAllWriters,
+			}
 		}
 		tables = append(tables, table)
 	}

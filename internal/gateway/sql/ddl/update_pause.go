@@ -3,7 +3,10 @@ package ddl
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/wait"
@@ -21,12 +24,30 @@ const (
 	maxPausedLockWait = 8 * time.Second
 )
 
+// UpdatePause is a running pause of one table.
+type UpdatePause struct {
+	manager *Manager
+	// change sets the barrier.
+	change atomic.Pointer[metapb.WriteBarrierChange]
+	// Resume ends the pause.
+	Resume func()
+}
+
+// PauseAllWriters makes inserts, NOWAIT and SKIP LOCKED wait too. It needs cluster version 5.
+func (p *UpdatePause) PauseAllWriters(ctx context.Context) error {
+	change := proto.CloneOf(p.change.Load())
+	change.PausesAllWriters = true
+	p.change.Store(change)
+	return p.manager.renewPause(ctx, change)
+}
+
 // PauseUpdates pauses the updates of a table for a transaction that holds the table's lock. Another goroutine calls
-// getLockWait for the duration of the statement's current lock wait. The caller must call resume, even after an error.
-func (m *Manager) PauseUpdates(ctx context.Context, tableID uint32, transactionID uint64, getLockWait func() time.Duration) (resume func(), err error) {
-	pause := &metapb.WriteBarrierChange{TableId: tableID, TransactionId: transactionID, AdmitsWriters: true}
+// getLockWait for the duration of the statement's current lock wait. The caller must call Resume, even after an error.
+func (m *Manager) PauseUpdates(ctx context.Context, tableID uint32, transactionID uint64, getLockWait func() time.Duration) (*UpdatePause, error) {
+	pause := &UpdatePause{manager: m}
+	pause.change.Store(&metapb.WriteBarrierChange{TableId: tableID, TransactionId: transactionID, AdmitsWriters: true})
 	removal := &metapb.WriteBarrierChange{TableId: tableID, TransactionId: transactionID, IsRemoval: true}
-	err = m.changeWriteBarriers(ctx, pause)
+	err := m.changeWriteBarriers(ctx, pause.change.Load())
 	renewalContext, cancel := context.WithCancel(m.client.Context())
 	done := make(chan struct{})
 	go func() {
@@ -39,17 +60,18 @@ func (m *Manager) PauseUpdates(ctx context.Context, tableID uint32, transactionI
 				_ = m.changeWriteBarriers(m.client.Context(), removal)
 			} else if isSuspended && lockWait < minPausedLockWait || !isSuspended && time.Since(renewalTime) > pauseRenewalInterval {
 				isSuspended, renewalTime = false, time.Now()
-				_ = m.renewPause(m.client.Context(), pause)
+				_ = m.renewPause(m.client.Context(), pause.change.Load())
 			}
 		}
 	}()
-	return func() {
+	pause.Resume = func() {
 		cancel()
 		m.undoStep(func(ctx context.Context) error {
 			<-done
 			return m.changeWriteBarriers(ctx, removal)
 		})
-	}, err
+	}
+	return pause, err
 }
 
 // renewPause leaves the barrier of another transaction, which has the table's lock if this one has lost it.

@@ -2,6 +2,7 @@ package transaction
 
 import (
 	"context"
+	"time"
 
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
@@ -36,8 +37,9 @@ type statementStart struct {
 	// queryRead describes the current attempt of a query.
 	queryRead *ddl.QueryRead
 	// The other fields accumulate over the statement's attempts. lockedTableIDs has the tables that it uses with ChangesRows.
-	lockedTableIDs   []uint32
-	bulkRestartCount int
+	lockedTableIDs              []uint32
+	conflictCount, starvedCount int
+	firstConflictTime           time.Time
 }
 
 // BeginStatement precedes the first attempt of a statement.

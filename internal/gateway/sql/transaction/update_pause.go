@@ -3,17 +3,23 @@ package transaction
 import (
 	"context"
 	"slices"
+	"time"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
 )
 
 const (
-	// A statement pauses the updates of its table after maxBulkRestartCount attempts with minBulkRowCount rows have met a conflict.
-	maxBulkRestartCount = 2
-	minBulkRowCount     = 1024
+	// An attempt is starved if it meets a conflict with minBulkRowCount rows, or after minStarvedConflictCount conflicts and minStarvedTime
+	// since the first. A statement pauses the updates of its tables after maxStarvedCount such attempts, and all their writers after as many more.
+	maxStarvedCount         = 2
+	minBulkRowCount         = 1024
+	minStarvedConflictCount = 3
+	minStarvedTime          = time.Second
 )
 
 func newTableLockKey(tableID uint32, mode storepb.LockMode) metapb.AdvisoryKey {
@@ -24,7 +30,7 @@ func newTableLockKey(tableID uint32, mode storepb.LockMode) metapb.AdvisoryKey {
 type TableUse int
 
 const (
-	// AddsRows stands for plain inserts and KEY SHARE locks, which cannot make another statement restart.
+	// AddsRows stands for plain inserts, which can restart only an upsert, and for KEY SHARE locks.
 	AddsRows TableUse = iota
 	// ChangesRows stands for all other writes and locks.
 	ChangesRows
@@ -33,13 +39,16 @@ const (
 )
 
 // waitForUpdatePause waits while another transaction has paused the updates of table, and reports whether it has.
-func (t *Transaction) waitForUpdatePause(ctx context.Context, table *catalog.Table, use TableUse) (hasWaited bool, err error) {
+func (t *Transaction) waitForUpdatePause(ctx context.Context, table *catalog.Table, use TableUse, isWritten bool) (hasWaited bool, err error) {
 	// The statement that has paused updates may be waiting for this transaction's rows, or for its pause.
-	if use != ChangesRows || slices.Contains(t.lockedTableIDs, table.ID) || len(t.updatePauses) > 0 {
+	if use == AddsRows && !isWritten || slices.Contains(t.lockedTableIDs, table.ID) || len(t.updatePauses) > 0 {
 		return false, nil
 	}
 	barrier := t.reader.Snapshot().Catalog.GetTable(table.ID).GetWriteBarrier()
 	if !barrier.GetAdmitsWriters() || barrier.TransactionId == t.GetID() || slices.Contains(t.awaitedPauses, barrier.Timestamp) {
+		return false, nil
+	}
+	if use != ChangesRows && (!barrier.PausesAllWriters || t.effects.written.hasTable(table.ID)) {
 		return false, nil
 	}
 	if err := t.ConfirmSnapshot(ctx); err != nil {
@@ -58,21 +67,35 @@ func (t *Transaction) waitForUpdatePause(ctx context.Context, table *catalog.Tab
 // and updating, so a long statement ends only if those updates wait for one attempt.
 func (t *Transaction) pauseUpdatesIfStarved(ctx context.Context) error {
 	s := &t.statement
-	if !t.writes.HasConflict() || t.effects.written.rowCount-s.effects.written.rowCount < minBulkRowCount {
+	if !t.writes.HasConflict() {
 		return nil
 	}
-	s.bulkRestartCount++
+	if s.conflictCount++; s.conflictCount == 1 {
+		s.firstConflictTime = time.Now()
+	}
+	isLong := s.conflictCount >= minStarvedConflictCount && time.Since(s.firstConflictTime) >= minStarvedTime
+	if !isLong && t.effects.written.rowCount-s.effects.written.rowCount < minBulkRowCount {
+		return nil
+	}
+	s.starvedCount++
+	for _, pause := range t.updatePauses {
+		if s.starvedCount >= 2*maxStarvedCount && t.services.Client.Node.GetClusterVersion() >= version.Correctness {
+			if err := pause.PauseAllWriters(ctx); err != nil {
+				return err
+			}
+		}
+	}
 	for _, tableID := range s.lockedTableIDs {
 		key := newTableLockKey(tableID, storepb.LockMode_LOCK_MODE_UPDATE)
-		if s.bulkRestartCount < maxBulkRestartCount || t.getAdvisoryLocks().IsHeld(key) {
+		if s.starvedCount < maxStarvedCount || t.getAdvisoryLocks().IsHeld(key) {
 			continue
 		}
 		// The holders of the lock may be waiting for this statement's rows, so it only tries.
 		isGranted, err := t.AcquireAdvisoryLock(ctx, kv.AdvisoryRequest{Key: key, ProcessID: t.processID})
 		if isGranted {
-			var resume func()
-			resume, err = t.services.Schemas.PauseUpdates(ctx, tableID, t.GetID(), t.advisoryLocks.GetLockWait)
-			t.updatePauses = append(t.updatePauses, updatePause{key, resume})
+			var pause *ddl.UpdatePause
+			pause, err = t.services.Schemas.PauseUpdates(ctx, tableID, t.GetID(), t.advisoryLocks.GetLockWait)
+			t.updatePauses = append(t.updatePauses, updatePause{pause, key})
 		}
 		if err != nil {
 			return err
@@ -83,14 +106,14 @@ func (t *Transaction) pauseUpdatesIfStarved(ctx context.Context) error {
 
 // updatePause is a table lock that lasts until the client's statement has prepared its writes.
 type updatePause struct {
-	key    metapb.AdvisoryKey
-	resume func()
+	*ddl.UpdatePause
+	key metapb.AdvisoryKey
 }
 
 // ResumeUpdates follows the last attempt of a statement, and precedes any wait for the client.
 func (t *Transaction) ResumeUpdates() {
 	for _, pause := range t.updatePauses {
-		pause.resume()
+		pause.Resume()
 		t.advisoryLocks.RemoveTransactionUse(pause.key)
 	}
 	t.updatePauses = nil

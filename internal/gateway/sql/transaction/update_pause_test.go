@@ -2,6 +2,7 @@ package transaction_test
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -22,11 +23,12 @@ const (
 func TestUpdatePause(t *testing.T) {
 	t.Parallel()
 	runPairTests(t, map[string]func(clientPair){
-		"a bulk update ends although new rows keep changing": testBulkUpdateEnds,
-		"NOWAIT and SKIP LOCKED pass":                        testPauseAdmitsNoWait,
-		"a long lock wait suspends it":                       testLockWaitSuspendsPause,
-		"it is renewed after a suspension and for its lease": testPauseIsRenewed,
-		"it ends before the result is sent":                  testPauseEndsBeforeResult,
+		"a bulk update ends although new rows keep changing":      testBulkUpdateEnds,
+		"NOWAIT and SKIP LOCKED pass":                             testPauseAdmitsNoWait,
+		"a small update that keeps restarting pauses all writers": testPauseOfAllWriters,
+		"a long lock wait suspends it":                            testLockWaitSuspendsPause,
+		"it is renewed after a suspension and for its lease":      testPauseIsRenewed,
+		"it ends before the result is sent":                       testPauseEndsBeforeResult,
 	})
 }
 
@@ -111,6 +113,38 @@ func testPauseAdmitsNoWait(c clientPair) {
 	c.waitUntilPaused()
 	c.second.Expect("SELECT id FROM items WHERE id = -1 FOR UPDATE NOWAIT", "-1")
 	c.second.Expect("UPDATE items SET amount = 1 WHERE id IN (SELECT id FROM items WHERE id < 0 FOR UPDATE SKIP LOCKED)", "UPDATE 1")
+	c.second.MustRun(fmt.Sprintf("SELECT pg_cancel_backend(%d)", c.first.PID()))
+	running.Wait()
+}
+
+func testPauseOfAllWriters(c clientPair) {
+	// Attempts 3 to 6 are starved, and attempt 7 sleeps.
+	const attemptCount = 7
+	c.second.MustRun(createItems + "; INSERT INTO items VALUES (-1, 0); CREATE SEQUENCE attempts")
+	c.second.MustRun(fmt.Sprintf("SELECT pg_advisory_lock(n) FROM generate_series(1, %d) n", attemptCount))
+	var running sync.WaitGroup
+	running.Go(func() {
+		c.first.Expect(strings.Replace(fmt.Sprintf(bulkUpdate, 600), "WHEN 3", fmt.Sprint("WHEN ", attemptCount), 1), "ERROR 57014")
+	})
+	for attempt := 1; attempt <= attemptCount; attempt++ {
+		c.observer.WaitUntil("SELECT objid FROM pg_locks WHERE NOT granted", fmt.Sprint(attempt))
+		if attempt == 2 {
+			time.Sleep(time.Second)
+		}
+		if attempt < attemptCount {
+			c.second.MustRun(fmt.Sprintf(`UPDATE items SET amount = 1 WHERE id = (SELECT id FROM items WHERE id = %d FOR UPDATE SKIP LOCKED);
+				INSERT INTO items VALUES (%d, 0)`, attempt, attempt+1))
+		}
+		c.second.MustRun(fmt.Sprintf("SELECT pg_advisory_unlock(%d)", attempt))
+	}
+	c.second.MustRun("SET lock_timeout = '100ms'")
+	for _, text := range []string{"INSERT INTO items VALUES (0, 0)", "SELECT FROM items WHERE id = -1 FOR UPDATE SKIP LOCKED"} {
+		// A slow run suspends the pause for a while.
+		require.Eventually(c.t, func() bool {
+			defer c.second.Run("ROLLBACK")
+			return c.second.Run("BEGIN; "+text) == "BEGIN\nERROR 55P03"
+		}, sqltest.Timeout, 10*time.Millisecond, text)
+	}
 	c.second.MustRun(fmt.Sprintf("SELECT pg_cancel_backend(%d)", c.first.PID()))
 	running.Wait()
 }

@@ -92,7 +92,7 @@ func (t *Transaction) UseTable(ctx context.Context, table *catalog.Table, use Ta
 	if needsNewSnapshot, err := t.lockTable(ctx, table.ID, mode); needsNewSnapshot || err != nil {
 		return cmp.Or(err, kv.ErrRestartStatement)
 	}
-	if hasWaited, err := t.waitForUpdatePause(ctx, table, use); hasWaited && t.MayChangeSnapshot() || err != nil {
+	if hasWaited, err := t.waitForUpdatePause(ctx, table, use, isWritten); hasWaited && t.MayChangeSnapshot() || err != nil {
 		return cmp.Or(err, kv.ErrRestartStatement)
 	}
 	if use != AddsRows {
