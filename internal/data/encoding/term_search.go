@@ -10,7 +10,7 @@ import (
 
 // TermSearch selects the rows of an inverted index that have a term of each clause. The zero value selects all.
 type TermSearch struct {
-	Clauses [][]SearchedTerm
+	clauses []*termSet
 	// IsExact reports that all those rows satisfy the condition from which the search derives. It needs a single
 	// clause without a prefix, since the executor may ignore all but one clause, and a prefix that has too many terms.
 	IsExact bool
@@ -22,36 +22,78 @@ type SearchedTerm struct {
 	IsPrefix bool
 }
 
+// termSet is one term, or the union of two sets. It is immutable, so that a union copies no terms.
+type termSet struct {
+	term        SearchedTerm
+	left, right *termSet
+	termCount   int
+}
+
+func (s *termSet) appendTerms(terms []SearchedTerm) []SearchedTerm {
+	for pending := []*termSet{s}; len(pending) > 0; {
+		current := pending[len(pending)-1]
+		if pending = pending[:len(pending)-1]; current.left != nil {
+			pending = append(pending, current.right, current.left)
+		} else if current.termCount > 0 {
+			terms = append(terms, current.term)
+		}
+	}
+	return terms
+}
+
+// ListClauses returns the terms of each clause.
+func (s *TermSearch) ListClauses() (clauses [][]SearchedTerm) {
+	for _, clause := range s.clauses {
+		clauses = append(clauses, clause.appendTerms(make([]SearchedTerm, 0, clause.termCount)))
+	}
+	return clauses
+}
+
+// EstimateSearchBytes bounds the memory that NewSearch and ListClauses need for an operand, apart from a copy of it.
+func EstimateSearchBytes(operand types.Datum) int {
+	const bytesPerOperandByte, maxSearchBytes = 64, 4 << 20
+	return min(bytesPerOperandByte*len(operand.Bytes()), maxSearchBytes)
+}
+
 // A search leaves out the clauses beyond these limits, and so selects more rows.
 const maxClauseCount, maxClauseTermCount = 8, 8192
 
-func newEmptySearch() TermSearch { return TermSearch{Clauses: [][]SearchedTerm{nil}, IsExact: true} }
+func newEmptySearch() TermSearch { return TermSearch{clauses: []*termSet{{}}, IsExact: true} }
 
 func newTermSearch(term []byte) TermSearch {
-	return TermSearch{Clauses: [][]SearchedTerm{{{Text: string(shortenTerm(term))}}}, IsExact: len(term) <= maxWholeTermBytes}
+	return TermSearch{clauses: []*termSet{{term: SearchedTerm{Text: string(shortenTerm(term))}, termCount: 1}}, IsExact: len(term) <= maxWholeTermBytes}
 }
 
 // Intersect makes s select only rows that other selects too. It takes over the memory of other.
 func (s *TermSearch) Intersect(other TermSearch) {
-	s.Clauses = append(s.Clauses, other.Clauses...)
-	s.IsExact = s.IsExact && other.IsExact && len(s.Clauses) == 1
-	s.Clauses = s.Clauses[:min(len(s.Clauses), maxClauseCount)]
+	s.clauses = append(s.clauses, other.clauses...)
+	s.IsExact = s.IsExact && other.IsExact && len(s.clauses) == 1
+	s.clauses = s.clauses[:min(len(s.clauses), maxClauseCount)]
 }
 
 // Unite makes s select the rows of other too.
 func (s *TermSearch) Unite(other TermSearch) {
 	united := TermSearch{IsExact: s.IsExact && other.IsExact}
-	for _, left := range s.Clauses {
-		for _, right := range other.Clauses {
-			if len(left)+len(right) > maxClauseTermCount || len(united.Clauses) == maxClauseCount {
+	for _, left := range s.clauses {
+		for _, right := range other.clauses {
+			if left.termCount+right.termCount > maxClauseTermCount || len(united.clauses) == maxClauseCount {
 				united.IsExact = false
 				continue
 			}
-			// Only the first union may use the spare capacity.
-			united.Clauses, left = append(united.Clauses, append(left, right...)), slices.Clip(left)
+			united.clauses = append(united.clauses, uniteSets(left, right))
 		}
 	}
 	*s = united
+}
+
+func uniteSets(left, right *termSet) *termSet {
+	switch {
+	case left.termCount == 0:
+		return right
+	case right.termCount == 0:
+		return left
+	}
+	return &termSet{left: left, right: right, termCount: left.termCount + right.termCount}
 }
 
 // ServesOperator reports whether NewSearch accepts an operator whose left operand is s.
@@ -89,7 +131,7 @@ func (l *IndexLayout) NewSearch(sourceIndex int, operator string, operand types.
 func combineElements(array types.Datum, needsAll bool, getTerm func(types.Datum) []byte) TermSearch {
 	search := newEmptySearch()
 	if needsAll {
-		search.Clauses = nil
+		search.clauses = nil
 	}
 	for element := range array.Elements() {
 		switch {
@@ -102,7 +144,7 @@ func combineElements(array types.Datum, needsAll bool, getTerm func(types.Datum)
 		}
 	}
 	// A row can have EveryRowTerm from another source.
-	search.IsExact = search.IsExact && len(search.Clauses) > 0
+	search.IsExact = search.IsExact && len(search.clauses) > 0
 	return search
 }
 
@@ -136,7 +178,7 @@ func newJSONPathSearch(path []byte, part jsonvalue.Value) TermSearch {
 		search.Intersect(newJSONPathSearch(extendJSONPath(path, key), member))
 	}
 	// An empty container has no term.
-	search.IsExact = search.IsExact && len(search.Clauses) == 1
+	search.IsExact = search.IsExact && len(search.clauses) == 1
 	return search
 }
 
@@ -150,16 +192,16 @@ func newLexemeSearch(header []byte, query textsearch.Query) TermSearch {
 			stack[last] = TermSearch{}
 		case textsearch.Or:
 			stack[last-1].Unite(stack[last])
-			stack = stack[:last]
+			stack = slices.Delete(stack, last, last+1)
 		case textsearch.And, textsearch.FollowedBy:
 			stack[last].IsExact = stack[last].IsExact && item.Operator == textsearch.And
 			stack[last-1].Intersect(stack[last])
-			stack = stack[:last]
+			stack = slices.Delete(stack, last, last+1)
 		default:
 			term := append(header, item.Lexeme...)
 			search := newTermSearch(term)
 			if item.IsPrefix {
-				search.Clauses[0][0] = SearchedTerm{Text: string(term[:min(len(term), maxWholeTermBytes)]), IsPrefix: true}
+				search.clauses[0].term = SearchedTerm{Text: string(term[:min(len(term), maxWholeTermBytes)]), IsPrefix: true}
 			}
 			search.IsExact = search.IsExact && !item.HasWeights && !item.IsPrefix
 			stack = append(stack, search)

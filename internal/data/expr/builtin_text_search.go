@@ -110,6 +110,9 @@ func newQueryParser(syntax textsearch.Syntax) textParser {
 		if last := ctx.lastQuery; last != nil && last.input == (queryInput{configuration, syntax, text}) {
 			return types.NewTextSearchResult(last.result, nil)
 		}
+		if err := ctx.reserveWorkspace(textsearch.EstimateParsingBytes(text)); err != nil {
+			return types.Null, err
+		}
 		result, err := configuration.ParseQuery(text, syntax, ctx.countWork)
 		if err == nil && ctx.isCaching && len(text) < MinCountedBytes {
 			ctx.lastQuery = &parsedQuery{queryInput{configuration, syntax, strings.Clone(text)}, result}
@@ -144,8 +147,20 @@ func matchDocument(ctx *Context, values arguments) (_ types.Datum, err error) {
 	return matchVector(ctx, values)
 }
 
+func (c *Context) getSearchBudget() textsearch.Budget {
+	return textsearch.Budget{CountWork: c.countWork, ReserveTotal: c.reserveSearchMemory}
+}
+
+// reserveSearchMemory applies the limit of NewIndexContext to new entries, since a store that builds an index has no pool to pay from.
+func (c *Context) reserveSearchMemory(totalBytes int) error {
+	if c.HasStoredEntry {
+		return nil
+	}
+	return c.Reserve(totalBytes)
+}
+
 func matchVector(ctx *Context, values arguments) (types.Datum, error) {
-	isMatch, err := values[0].TSVector().Matches(values[1].TSQuery(), ctx.countWork)
+	isMatch, err := values[0].TSVector().Matches(values[1].TSQuery(), ctx.getSearchBudget())
 	return types.NewBool(isMatch), err
 }
 
@@ -162,7 +177,7 @@ func (r registry) addRankFunction(name string, computeRank func(textsearch.Ranki
 	parameters := []types.Type{types.Float4.Array(), types.TSVector, types.TSQuery, types.Int4}
 	for _, used := range [][]types.Type{parameters, parameters[:3], parameters[1:], parameters[1:3]} {
 		r.addFunction(name, function{result: types.Float4, parameters: used, evaluateList: func(ctx *Context, values []types.Datum) (types.Datum, error) {
-			ranking := textsearch.Ranking{Weights: textsearch.DefaultWeights, CountWork: ctx.countWork}
+			ranking := textsearch.Ranking{Weights: textsearch.DefaultWeights, Budget: ctx.getSearchBudget()}
 			if used[0].IsArray {
 				if err := setRankWeights(ctx, ranking.Weights[:], values[0]); err != nil {
 					return types.Null, err

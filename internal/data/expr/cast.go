@@ -12,6 +12,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/data/types/datetime"
 	"ordex.invalid/ordex.git/internal/data/types/decimal"
+	"ordex.invalid/ordex.git/internal/data/types/textsearch"
 )
 
 // CastContext says which conversions are allowed.
@@ -257,6 +258,11 @@ func newInputCast(target types.Type) cast {
 	return cast{Explicit, func(ctx *Context, value types.Datum) (types.Datum, error) {
 		if target.Kind == types.KindJSONB {
 			if err := ctx.reserveNormalization(value); err != nil {
+				return types.Null, err
+			}
+		}
+		if target.Kind == types.KindTSQuery {
+			if err := ctx.reserveWorkspace(textsearch.EstimateParsingBytes(value.Text())); err != nil {
 				return types.Null, err
 			}
 		}

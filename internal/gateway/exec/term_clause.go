@@ -25,9 +25,10 @@ type termClause struct {
 	// termKeys has the index ID and the term with which the keys of each span start. spanAccount holds their termBytes.
 	termKeys  [][]byte
 	termBytes int
-	// prefixes are the spans whose terms must be added to termKeys before the merge starts.
-	prefixes  []position
-	isMerging bool
+	// prefixes are the spans whose terms must be added to termKeys before the merge starts. spanAccount holds their prefixBytes.
+	prefixes    []position
+	prefixBytes int
+	isMerging   bool
 	// entryCount is the number of entries read since any clause of the scan resumed.
 	entryCount int
 	// resumeRowCount, unless 0, is the row count of the scan at which a suspension ends. The next lasts suspendedRowCount rows.
@@ -35,6 +36,20 @@ type termClause struct {
 }
 
 func (c *termClause) addTerms(terms []encoding.SearchedTerm) error {
+	prefixBytes := 0
+	for _, term := range terms {
+		if term.IsPrefix {
+			prefixBytes += positionOverheadBytes + 2*len(term.Text)
+		}
+	}
+	if (c.peerCount+1)*prefixBytes > c.query.budget.limitBytes/4 {
+		// A search for a prefix is never exact, so the clause may select more rows.
+		return c.addTerms(everyRowClause)
+	}
+	if err := c.spanAccount.reserve(c.query.ctx, prefixBytes); err != nil {
+		return err
+	}
+	c.prefixBytes += prefixBytes
 	indexKey := slices.Clip(encoding.AppendIndexID(nil, c.indexID))
 	for _, term := range terms {
 		text := types.NewText(term.Text)
@@ -137,8 +152,9 @@ func (c *termClause) releaseTerms() {
 	if len(c.prefixes) > 0 {
 		c.skip(&c.prefixes[0])
 	}
-	c.spanAccount.release(c.termBytes)
-	c.termKeys, c.termBytes, c.prefixes = nil, 0, nil
+	c.spanAccount.release(c.termBytes + c.prefixBytes)
+	c.termKeys, c.termBytes = nil, 0
+	c.prefixes, c.prefixBytes = nil, 0
 }
 
 func (c *termClause) reset() {

@@ -45,14 +45,15 @@ func (s *termScan) start() error {
 	if err != nil {
 		return err
 	}
-	if len(search.Clauses) == 0 {
-		search.Clauses = [][]encoding.SearchedTerm{everyRowClause}
+	clauses := search.ListClauses()
+	if len(clauses) == 0 {
+		clauses = [][]encoding.SearchedTerm{everyRowClause}
 	}
 	clauseDemand := s.demand
-	if len(search.Clauses) > 1 {
+	if len(clauses) > 1 {
 		clauseDemand.exactRows, clauseDemand.groupRows = 0, max(clauseDemand.groupRows, minClausePageRowCount)
 	}
-	s.clauses = slices.Grow(s.clauses, len(search.Clauses))[:len(search.Clauses)]
+	s.clauses = slices.Grow(s.clauses, len(clauses))[:len(clauses)]
 	for index, clause := range s.clauses {
 		if clause == nil {
 			merge := mergeExpansion{fetcher: s.fetcher, spanAccount: q.newAccount(s.stage, memoryForRows)}
@@ -62,7 +63,7 @@ func (s *termScan) start() error {
 	for index, clause := range s.clauses {
 		clause.demand, clause.peerCount, clause.suspendedRowCount = clauseDemand, len(s.clauses)-1, minSuspendedRowCount
 		clause.indexID = encoding.GetIndexID(s.keySpans.Keys[s.keySpans.List[0].Start:])
-		if err := clause.addTerms(search.Clauses[index]); err != nil {
+		if err := clause.addTerms(clauses[index]); err != nil {
 			return err
 		}
 	}

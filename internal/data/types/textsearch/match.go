@@ -28,26 +28,23 @@ func (m phraseMatch) isEmpty() bool {
 }
 
 // Matches implements the operator @@. An empty query matches nothing.
-func (v Vector) Matches(query Query, countWork WorkCounter) (bool, error) {
-	root, search := query.decodeRoot(), vectorSearch{vector: v, countWork: countWork}
-	isMatch := root != nil && evaluateNode(&search, root)
+func (v Vector) Matches(query Query, budget Budget) (bool, error) {
+	search := vectorSearch{vector: v, meter: meter{budget: budget}}
+	nodes := search.decodeNodes(query)
+	isMatch := len(nodes) > 0 && search.evaluateNode(&search, &nodes[0])
 	return isMatch, search.err
 }
 
 // vectorSearch is the termSource for a whole document.
 type vectorSearch struct {
-	vector    Vector
-	countWork WorkCounter
-	// err is that of countWork. Once it is set, no term is found.
-	err error
+	vector Vector
+	meter
 }
 
 // findMatches yields the positions of each lexeme that term matches.
 func (s *vectorSearch) findMatches(term *node) iter.Seq[positionList] {
 	return func(yield func(positionList) bool) {
-		if s.err == nil {
-			s.err = s.countWork(len(s.vector))
-		}
+		s.countWork(len(s.vector))
 		for lexeme, positions := range s.vector.entries() {
 			if s.err != nil || lexeme >= term.lexeme && (!term.matchesLexeme(lexeme) || !yield(positions)) {
 				return
@@ -81,43 +78,59 @@ func (s *vectorSearch) locateTerm(term *node) phraseMatch {
 				wordNumbers = append(wordNumbers, current.getWordNumber())
 			}
 		}
+		// The lexemes with a prefix can have each number many times.
+		if len(wordNumbers) > 2*maxWordNumber {
+			wordNumbers = sortDistinct(wordNumbers)
+		}
 	}
-	slices.Sort(wordNumbers)
-	return phraseMatch{wordNumbers: slices.Compact(wordNumbers)}
+	return phraseMatch{wordNumbers: sortDistinct(wordNumbers)}
 }
 
-func evaluateNode(source termSource, root *node) bool {
+func sortDistinct(numbers []int) []int {
+	slices.Sort(numbers)
+	return slices.Compact(numbers)
+}
+
+func (m *meter) evaluateNode(source termSource, root *node) bool {
 	switch root.operator {
 	case Not:
-		return !evaluateNode(source, root.right)
+		return !m.evaluateNode(source, root.right)
 	case And:
-		return evaluateNode(source, root.left) && evaluateNode(source, root.right)
+		return m.evaluateNode(source, root.left) && m.evaluateNode(source, root.right)
 	case Or:
-		return evaluateNode(source, root.left) || evaluateNode(source, root.right)
+		return m.evaluateNode(source, root.left) || m.evaluateNode(source, root.right)
 	case FollowedBy:
-		match := locateNode(source, root)
+		match := m.locateNode(source, root)
 		return !match.isEmpty() && !match.lacksPositions
 	}
 	return source.containsTerm(root)
 }
 
 // locateNode evaluates a phrase or one of its operands. There, the operands of And and Or must start at the same word.
-func locateNode(source termSource, root *node) phraseMatch {
+func (m *meter) locateNode(source termSource, root *node) phraseMatch {
 	if root.operator == noOperator {
 		return source.locateTerm(root)
 	}
 	if root.operator == Not {
-		match := locateNode(source, root.right)
+		match := m.locateNode(source, root.right)
 		match.isNegated = !match.isNegated
 		return match
 	}
-	isDisjunction, left := root.operator == Or, locateNode(source, root.left)
-	if left.isEmpty() && !isDisjunction {
+	// The first result is held during the second evaluation. With the larger operand first, at most 15 are held at once.
+	var left, right phraseMatch
+	first, second, firstNode, secondNode := &left, &right, root.left, root.right
+	if root.right.nodeCount > root.left.nodeCount {
+		first, second, firstNode, secondNode = &right, &left, root.right, root.left
+	}
+	isDisjunction := root.operator == Or
+	*first = m.locateNode(source, firstNode)
+	defer m.release(cap(first.wordNumbers) * wordNumberBytes)
+	if !m.hold(cap(first.wordNumbers)*wordNumberBytes) || first.isEmpty() && !isDisjunction {
 		return phraseMatch{}
 	}
-	right := locateNode(source, root.right)
+	*second = m.locateNode(source, secondNode)
 	switch {
-	case right.isEmpty() && (left.isEmpty() || !isDisjunction):
+	case second.isEmpty() && (first.isEmpty() || !isDisjunction):
 		return phraseMatch{}
 	case left.lacksPositions || right.lacksPositions:
 		return phraseMatch{lacksPositions: true}
@@ -128,6 +141,13 @@ func locateNode(source termSource, root *node) phraseMatch {
 	}
 	if root.operator == FollowedBy {
 		right.width += left.width + int(root.distance)
+	}
+	// Matches of different widths end at different words, so a union can have far more numbers than the document has words.
+	numberCount := len(left.wordNumbers) + len(right.wordNumbers)
+	mergeBytes := (cap(second.wordNumbers) + 2*numberCount) * wordNumberBytes
+	defer m.release(mergeBytes)
+	if !m.hold(mergeBytes) || !m.countWork(wordNumberBytes*numberCount) {
+		return phraseMatch{}
 	}
 	return mergeMatches(left, right, isDisjunction)
 }

@@ -46,10 +46,10 @@ var (
 type node struct {
 	left, right *node
 	lexeme      string
-	// index is that of the node in a decoded query.
-	index    int32
-	distance int32
-	operator Operator
+	// index is that of the node in a decoded query, and nodeCount includes its operands there.
+	index, nodeCount int32
+	distance         int32
+	operator         Operator
 	// weightMask has a bit for each weight that the term matches, or is 0 for all.
 	weightMask uint8
 	isPrefix   bool
@@ -111,7 +111,7 @@ func (d *queryDecoder) decodeNode() *node {
 	if len(d.nodes) == cap(d.nodes) || len(d.rest) < minTermBytes {
 		return nil
 	}
-	d.nodes = append(d.nodes, node{index: int32(len(d.nodes))})
+	d.nodes = append(d.nodes, node{index: int32(len(d.nodes)), nodeCount: 1})
 	result := &d.nodes[len(d.nodes)-1]
 	if d.rest[0] == termTag {
 		result.weightMask, result.isPrefix = d.rest[1], d.rest[2] != 0
@@ -126,6 +126,7 @@ func (d *queryDecoder) decodeNode() *node {
 	if result.operator != Not {
 		result.left = d.decodeNode()
 	}
+	result.nodeCount = int32(len(d.nodes)) - result.index
 	if result.right == nil || result.left == nil && result.operator != Not || result.operator < Not || result.operator > FollowedBy {
 		return nil
 	}

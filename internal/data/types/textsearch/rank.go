@@ -13,7 +13,7 @@ type Ranking struct {
 	Weights [len(weightLetters)]float32
 	// Normalization has a bit for each divisor of the rank.
 	Normalization int
-	CountWork     WorkCounter
+	Budget        Budget
 }
 
 // DefaultWeights apply if a call has none.
@@ -41,15 +41,15 @@ func (v Vector) countWords() (wordCount int) {
 
 // RankByFrequency implements ts_rank.
 func (r Ranking) RankByFrequency(v Vector, query Query) (rank float32, err error) {
-	nodes := query.decodeNodes()
+	search := &vectorSearch{vector: v, meter: meter{budget: r.Budget}}
+	nodes := search.decodeNodes(query)
 	if len(nodes) == 0 || v.CountLexemes() == 0 {
-		return 0, nil
+		return 0, search.err
 	}
 	isConjunction := nodes[0].operator == And || nodes[0].operator == FollowedBy
 	terms := slices.DeleteFunc(nodes, func(candidate node) bool { return candidate.operator != noOperator })
 	slices.SortStableFunc(terms, func(left, right node) int { return strings.Compare(left.lexeme, right.lexeme) })
 	terms = slices.CompactFunc(terms, func(left, right node) bool { return left.lexeme == right.lexeme })
-	search := &vectorSearch{vector: v, countWork: r.CountWork}
 	if isConjunction && len(terms) > 1 {
 		rank, err = r.rankPairs(search, terms)
 	} else {
@@ -106,7 +106,7 @@ func (r Ranking) rankPairs(search *vectorSearch, terms []node) (float32, error) 
 		earlierCount := len(earlierLists)
 		for positions := range search.findMatches(&terms[termIndex]) {
 			for _, earlier := range earlierLists[:earlierCount] {
-				if err := r.CountWork(unitsPerPair * (1 + positions.getCount()*earlier.getCount())); err != nil {
+				if err := r.Budget.CountWork(unitsPerPair * (1 + positions.getCount()*earlier.getCount())); err != nil {
 					return 0, err
 				}
 				rank = r.addPairs(rank, positions, earlier)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"unsafe"
 )
 
 // hit is an occurrence of a lexeme, with the terms that match it.
@@ -12,17 +13,20 @@ type hit struct {
 	terms    []*node
 }
 
-// listHits returns the hits in the order of the document.
-func (v Vector) listHits(nodes []node, countWork WorkCounter) (hits []hit, _ error) {
+// The sizes of a hit and of one of its terms, in slices that can have twice the capacity.
+const hitBytes, hitTermBytes = 2 * int(unsafe.Sizeof(hit{})), 2 * 8
+
+// listHits returns the hits in the order of the document, or none after an error.
+func (m *meter) listHits(v Vector, nodes []node) (hits []hit) {
 	for lexeme, positions := range v.entries() {
-		if err := countWork(len(nodes)); err != nil {
-			return nil, err
-		}
 		var terms []*node
 		for index := range nodes {
 			if term := &nodes[index]; term.matchesLexeme(lexeme) {
 				terms = append(terms, term)
 			}
+		}
+		if !m.countWork(len(nodes)+len(terms)*positions.getCount()) || len(terms) > 0 && !m.hold(hitTermBytes*len(terms)+hitBytes*positions.getCount()) {
+			return nil
 		}
 		for index := range positions.getCount() {
 			current := positions.get(index)
@@ -34,7 +38,7 @@ func (v Vector) listHits(nodes []node, countWork WorkCounter) (hits []hit, _ err
 	slices.SortStableFunc(hits, func(left, right hit) int {
 		return cmp.Or(left.position.getWordNumber()-right.position.getWordNumber(), left.position.getWeight()-right.position.getWeight())
 	})
-	return hits, nil
+	return hits
 }
 
 // excerpt is the termSource for some consecutive hits. It has the ascending word numbers of each node.
@@ -44,7 +48,7 @@ func (e excerpt) containsTerm(term *node) bool      { return len(e[term.index]) 
 func (e excerpt) locateTerm(term *node) phraseMatch { return phraseMatch{wordNumbers: e[term.index]} }
 
 // extendUntilMatch fills e with the hits from start in the direction step, and returns the index at which root first matches, or -1.
-func (e excerpt) extendUntilMatch(root *node, hits []hit, start, step int, countWork WorkCounter) (int, error) {
+func (e excerpt) extendUntilMatch(root *node, hits []hit, start, step int, m *meter) (int, error) {
 	for index := range e {
 		e[index] = e[index][:0]
 	}
@@ -52,35 +56,39 @@ func (e excerpt) extendUntilMatch(root *node, hits []hit, start, step int, count
 		current := hits[index].position
 		for _, term := range hits[index].terms {
 			if offset, isFound := slices.BinarySearch(e[term.index], current.getWordNumber()); !isFound && term.acceptsWeight(current) {
+				if numbers := e[term.index]; len(numbers) == cap(numbers) && !m.hold(wordNumberBytes*(cap(numbers)+1)) {
+					return index, m.err
+				}
 				e[term.index] = slices.Insert(e[term.index], offset, current.getWordNumber())
 			}
 		}
-		if err := countWork(len(e) * (1 + (index-start)*step)); err != nil || evaluateNode(e, root) {
-			return index, err
+		if !m.countWork(len(e)*(1+(index-start)*step)) || m.evaluateNode(e, root) {
+			return index, m.err
 		}
 	}
-	return -1, nil
+	return -1, m.err
 }
 
 // findCover returns the bounds of the first shortest run of hits that matches root. last is -1 if there is none.
-func (e excerpt) findCover(root *node, hits []hit, countWork WorkCounter) (first, last int, err error) {
-	last, err = e.extendUntilMatch(root, hits, 0, 1, countWork)
+func (e excerpt) findCover(root *node, hits []hit, m *meter) (first, last int, err error) {
+	last, err = e.extendUntilMatch(root, hits, 0, 1, m)
 	if err == nil {
-		first, err = e.extendUntilMatch(root, hits, last, -1, countWork)
+		first, err = e.extendUntilMatch(root, hits, last, -1, m)
 	}
 	return first, last, err
 }
 
 // RankByCoverDensity implements ts_rank_cd.
 func (r Ranking) RankByCoverDensity(v Vector, query Query) (float32, error) {
-	nodes := query.decodeNodes()
-	hits, err := v.listHits(nodes, r.CountWork)
+	m := &meter{budget: r.Budget}
+	nodes := m.decodeNodes(query)
+	hits := m.listHits(v, nodes)
 	if len(hits) == 0 {
-		return 0, err
+		return 0, m.err
 	}
 	var rank, coverCount, inverseDistanceSum, previousCenter float64
 	for source := make(excerpt, len(nodes)); ; coverCount++ {
-		first, last, err := source.findCover(&nodes[0], hits, r.CountWork)
+		first, last, err := source.findCover(&nodes[0], hits, m)
 		if err != nil {
 			return 0, err
 		}

@@ -143,8 +143,13 @@ func (s *termSearch) newExactnessTest() expr.Expr {
 // BuildSearch implements plan.TermBuilder for a Builder from TermMatcher.
 func (b *Builder) BuildSearch(ctx *expr.Context, row []types.Datum) (search encoding.TermSearch, err error) {
 	values := make([]types.Datum, len(b.search.operands))
+	searchBytes := 0
 	for index, operand := range b.search.operands {
 		values[index], err = operand.Eval(ctx, row)
+		if err == nil {
+			searchBytes = max(searchBytes, encoding.EstimateSearchBytes(values[index])) + len(values[index].Bytes())
+			err = ctx.Reserve(searchBytes)
+		}
 		if err != nil {
 			return search, err
 		}
