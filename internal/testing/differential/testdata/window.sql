@@ -121,3 +121,12 @@ SELECT n, row_number() OVER () FROM generate_series(1, 9) n WHERE random() < 2 L
 SELECT n, row_number() OVER () FROM generate_series(1, 9) n WHERE random() < 2 LIMIT 1 OFFSET -5;
 DROP TABLE wi_boxes;
 DROP SEQUENCE wi_calls;
+
+-- The bound of a month or a day can fall from one row to the next
+CREATE TABLE timed_sales (id int PRIMARY KEY, sold_at timestamp);
+INSERT INTO timed_sales SELECT n, timestamp '2024-01-25' + n * interval '7 hours' FROM generate_series(1, 400) n;
+SELECT id, count(*) OVER w, first_value(id) OVER w FROM timed_sales WINDOW w AS (ORDER BY sold_at RANGE '1 month' PRECEDING) ORDER BY id;
+SELECT id, count(*) OVER w, last_value(id) OVER w FROM timed_sales WINDOW w AS (ORDER BY sold_at RANGE BETWEEN UNBOUNDED PRECEDING AND '1 month' PRECEDING) ORDER BY id;
+SELECT id, sum(id) OVER w, max(id) OVER w, nth_value(id, 2) OVER w FROM timed_sales WINDOW w AS (ORDER BY sold_at DESC RANGE BETWEEN '1 month' PRECEDING AND '1 month' FOLLOWING) ORDER BY id;
+SELECT id, min(id) OVER w, count(*) OVER w FROM timed_sales WINDOW w AS (ORDER BY sold_at RANGE BETWEEN '1 month' FOLLOWING AND '2 months' FOLLOWING) ORDER BY id;
+SELECT id, count(*) OVER (ORDER BY sold_at RANGE '1 month' PRECEDING) FROM (SELECT * FROM timed_sales ORDER BY sold_at FOR UPDATE) locked LIMIT 300;

@@ -140,8 +140,12 @@ func (c *Call) getArgument(p *partition, rowIndex, argumentIndex int) (value typ
 	return row[c.FirstField+argumentIndex], err
 }
 
+func (c *Call) getFrameBounds(p *partition) (start, end int, err error) {
+	return c.Frame.getBounds(p, p.getRow(p.index)[:c.FirstField+len(c.Arguments)])
+}
+
 func (c *Call) evaluate(ctx *expr.Context, p *partition, state *frameState) (types.Datum, error) {
-	start, end, err := c.Frame.getBounds(p, p.getRow(p.index)[:c.FirstField+len(c.Arguments)])
+	start, end, err := c.getFrameBounds(p)
 	if err != nil {
 		return types.Null, err
 	}

@@ -91,11 +91,8 @@ func (f Frame) findRangeBound(p *partition, side, keyField int, bound types.Datu
 	if p.rangeBounds == nil {
 		p.rangeBounds = make([]int, p.FieldCount)
 	}
-	// A binary search would read many blocks for each row. The bound can also fall, since months differ in length.
+	// A bound can fall, since months and days differ in length. As in PostgreSQL, the frame does not move back then.
 	index := &p.rangeBounds[keyField]
-	for *index > 0 && p.err == nil && compare(p.getRow(*index - 1)[keyField], bound) >= minOrder {
-		*index--
-	}
 	for *index < p.rowCount && p.err == nil && compare(p.getRow(*index)[keyField], bound) < minOrder {
 		*index++
 	}

@@ -58,6 +58,10 @@ func (s *Scan) StartWithReader(ctx *expr.Context, input []types.Datum, reader pl
 	}
 	for range startIndex {
 		p.advanceRow()
+		for _, call := range s.Calls {
+			// The bounds of a RANGE depend on those of earlier rows. An earlier prefix has reported any error.
+			_, _, _ = call.getFrameBounds(p)
+		}
 	}
 	states := make([]frameState, len(s.Calls))
 	return func(output []types.Datum) (hasRow bool, err error) {
