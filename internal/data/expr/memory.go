@@ -79,7 +79,7 @@ func (c *Context) Reserve(byteCount int) error {
 // Hold counts byteCount more bytes, or fewer if it is negative, as held until the next StopCaching.
 func (c *Context) Hold(byteCount int) { c.heldBytes += byteCount }
 
-// Retain reserves and holds memory that a generator keeps between its rows.
+// Retain reserves and holds memory that a generator keeps between its rows. A negative byteCount gives some up.
 func (c *Context) Retain(byteCount int) error {
 	c.Hold(byteCount)
 	c.retainedBytes += byteCount

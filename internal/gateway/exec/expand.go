@@ -138,7 +138,9 @@ func (g *generatorExpansion) stop() {
 }
 
 func (g *generatorExpansion) next(bool) (event, error) {
-	if hasRow, err := g.iterator(g.query.row); !hasRow {
+	hasRow, err := g.iterator(g.query.row)
+	g.retainedBytes += g.query.context.TakeRetainedBytes()
+	if !hasRow {
 		return eventQueryEnd, err
 	}
 	return eventRow, nil

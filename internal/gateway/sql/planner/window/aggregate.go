@@ -53,9 +53,9 @@ func (c *Call) aggregateFrame(ctx *expr.Context, p *partition, state *frameState
 	if err != nil {
 		return types.Null, err
 	}
-	p.sizeBytes += sizeBytes - state.sizeBytes
+	addedBytes := sizeBytes - state.sizeBytes
 	state.sizeBytes = sizeBytes
-	if err := ctx.Reserve(p.sizeBytes); err != nil {
+	if err := ctx.Retain(addedBytes); err != nil {
 		return types.Null, err
 	}
 	return result.GetResult()

@@ -32,8 +32,6 @@ type rowCache struct {
 	reader  plan.PartitionReader
 	// blocks starts with the one that was used last.
 	blocks []block
-	// sizeBytes covers the blocks and the accumulators.
-	sizeBytes int
 	// err is the failure of a read. All rows are NULL from then on.
 	err error
 }
@@ -58,16 +56,16 @@ func (s *Scan) openPartition(ctx *expr.Context, input []types.Datum, reader plan
 
 // addBlock decodes an array of rows, of which the first has the index start.
 func (p *partition) addBlock(start int, packed []byte) error {
+	releasedBytes := 0
 	// The current row, the end of its peers, and both bounds of each frame advance on their own, and each can be at a boundary.
 	if last := len(p.blocks) - 1; last > 4+3*len(p.Calls) {
-		p.sizeBytes -= p.blocks[last].sizeBytes
+		releasedBytes = p.blocks[last].sizeBytes
 		p.blocks = p.blocks[:last]
 	}
 	rows := types.NewBytes(packed)
 	rowCount := int(expr.CountElements(rows))
 	added := block{start: start, end: start + rowCount, sizeBytes: len(packed) + rowCount*p.FieldCount*types.DatumSize}
-	p.sizeBytes += added.sizeBytes
-	if err := p.context.Reserve(p.sizeBytes); err != nil {
+	if err := p.context.Retain(added.sizeBytes - releasedBytes); err != nil {
 		return err
 	}
 	added.fields = make([]types.Datum, 0, rowCount*p.FieldCount)
