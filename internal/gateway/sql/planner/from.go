@@ -100,6 +100,9 @@ func renameColumns(item *source, names []*pg.Node, subject string) error {
 
 func (b *binder) bindRelationName(s *scope, node *pg.RangeVar) (*source, error) {
 	if common := s.findCommonTable(node); common != nil {
+		if err := b.checkRecursiveReference(common, node); err != nil {
+			return nil, err
+		}
 		return b.bindCommonTable(s, common)
 	}
 	if item, err := b.bindSystemRelation(s, node); item != nil || err != nil {

@@ -1,0 +1,17 @@
+CREATE TABLE edges (source int, target int);
+INSERT INTO edges VALUES (1, 2), (2, 3), (3, 1);
+WITH RECURSIVE visited (node) AS (SELECT 1 UNION SELECT target FROM edges LEFT JOIN visited ON node = target WHERE node IS NULL) SELECT count(*) FROM (TABLE visited LIMIT 20) nodes;
+WITH RECURSIVE visited (node) AS (SELECT 1 UNION SELECT target FROM visited RIGHT JOIN edges ON node = source) SELECT count(*) FROM (TABLE visited LIMIT 20) nodes;
+WITH RECURSIVE visited (node) AS (SELECT 1 UNION SELECT target FROM visited FULL JOIN edges ON node = source) SELECT count(*) FROM (TABLE visited LIMIT 20) nodes;
+WITH RECURSIVE visited (node) AS (SELECT 1 UNION SELECT target FROM edges LEFT JOIN (SELECT node FROM visited) seen ON node = source) SELECT count(*) FROM (TABLE visited LIMIT 20) nodes;
+WITH RECURSIVE visited (node) AS (SELECT 1 UNION SELECT target FROM edges WHERE source NOT IN (TABLE visited)) SELECT count(*) FROM (TABLE visited LIMIT 20) nodes;
+WITH RECURSIVE visited (node) AS (SELECT 1 UNION SELECT (SELECT node + 1 FROM visited)) SELECT count(*) FROM (TABLE visited LIMIT 20) nodes;
+WITH RECURSIVE visited (node) AS (SELECT 1 UNION (SELECT target FROM edges EXCEPT TABLE visited)) SELECT count(*) FROM (TABLE visited LIMIT 20) nodes;
+WITH RECURSIVE visited (node) AS (SELECT 1 UNION (TABLE visited EXCEPT ALL SELECT 5)) SELECT count(*) FROM (TABLE visited LIMIT 20) nodes;
+WITH RECURSIVE visited (node) AS (SELECT 1 UNION (SELECT target FROM edges INTERSECT ALL TABLE visited)) SELECT count(*) FROM (TABLE visited LIMIT 20) nodes;
+WITH RECURSIVE visited (node) AS (SELECT 1 UNION SELECT target FROM visited LEFT JOIN edges ON node = source) SELECT count(*) FROM (TABLE visited LIMIT 20) nodes;
+WITH RECURSIVE visited (node) AS (SELECT 1 UNION SELECT target FROM edges RIGHT JOIN visited ON node = source) SELECT count(*) FROM (TABLE visited LIMIT 20) nodes;
+WITH RECURSIVE visited (node) AS (SELECT 1 UNION (SELECT node + 1 FROM visited EXCEPT SELECT 4)) SELECT count(*) FROM (TABLE visited LIMIT 20) nodes;
+WITH RECURSIVE visited (node) AS (SELECT 1 UNION (SELECT node + 1 FROM visited INTERSECT SELECT target FROM edges)) SELECT count(*) FROM (TABLE visited LIMIT 20) nodes;
+WITH RECURSIVE visited (node) AS (SELECT 1 UNION SELECT target FROM visited, edges WHERE source = node AND EXISTS (WITH visited AS (SELECT 1) TABLE visited)) SELECT count(*) FROM (TABLE visited LIMIT 20) nodes;
+WITH RECURSIVE visited (node) AS (SELECT 1 UNION (WITH latest AS (TABLE visited) SELECT target FROM edges JOIN latest ON node = source)) SELECT count(*) FROM (TABLE visited LIMIT 20) nodes;
