@@ -45,8 +45,14 @@ var environmentFunctions = slices.AppendSeq([]string{"now", "current_timestamp",
 
 func hasTimeZone(operand Expr) bool { return operand.Type().Kind == types.KindTimestampTZ }
 
+func isNullLiteral(operand Expr) bool {
+	constant, isConstant := operand.(*Constant)
+	return isConstant && constant.Value.IsNull()
+}
+
 // convertsTimeZone reports whether comparing operands converts a local time.
 func convertsTimeZone(operands []Expr) bool {
+	operands = slices.DeleteFunc(slices.Clone(operands), isNullLiteral)
 	return slices.ContainsFunc(operands, hasTimeZone) &&
 		slices.ContainsFunc(operands, func(operand Expr) bool { return operand.Type().Element().IsDateTime() && !hasTimeZone(operand) })
 }
@@ -62,6 +68,6 @@ func (c *Call) isImmutable() bool {
 	case f.syntax == castSyntax:
 		return c.Arguments[0].Type().IsDateTime() && f.result.IsDateTime() && !convertsTimeZone([]Expr{c, c.Arguments[0]})
 	default:
-		return slices.Contains(zoneFunctions, f.name) && !slices.ContainsFunc(c.Arguments, hasTimeZone)
+		return slices.Contains(zoneFunctions, f.name) && (!slices.ContainsFunc(c.Arguments, hasTimeZone) || slices.ContainsFunc(c.Arguments, isNullLiteral))
 	}
 }

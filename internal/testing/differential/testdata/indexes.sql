@@ -94,3 +94,11 @@ ALTER TABLE members DROP COLUMN removed, DROP COLUMN details;
 INSERT INTO members (id, address) VALUES (200, 'USER1@example.com');
 SELECT indexname::text FROM pg_indexes WHERE tablename = 'members';
 DROP TABLE members;
+
+-- NULL needs no time zone
+CREATE INDEX ON members (id) WHERE joined > NULL::timestamp;
+CREATE INDEX ON members (id) WHERE removed <= NULL::timestamptz OR NULL::date = joined OR team = 1;
+CREATE INDEX ON members (id) WHERE joined = ANY (NULL::date[]);
+CREATE INDEX ON members ((joined + NULL::interval));
+CREATE INDEX ON members (id) WHERE joined BETWEEN NULL::timestamp AND timestamp '2024-01-01';
+SELECT count(*) FROM members WHERE removed <= NULL::timestamptz OR NULL::date = joined OR team = 1;
