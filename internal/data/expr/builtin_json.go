@@ -179,23 +179,27 @@ func newJSONSubscript(value, step Expr) (Expr, error) {
 }
 
 func setJSONPath(ctx *Context, values []types.Datum) (types.Datum, error) {
+	mayCreate := len(values) < 4 || values[3].Bool()
 	steps, err := ctx.listElements(values[1])
 	switch {
 	case err != nil:
 		return types.Null, err
 	case values[0].JSON().GetKind() < jsonvalue.Array:
 		return types.Null, sqlerror.New(pgerrcode.InvalidParameterValue, "cannot set path in scalar")
-	case slices.ContainsFunc(steps, types.Datum.IsNull):
-		return types.Null, sqlerror.New(pgerrcode.NullValueNotAllowedDataException, "path element is null")
+	case !mayCreate && len(values[0].JSON()) == len("[]"):
+		// PostgreSQL does not look at the path then.
+		return values[0], nil
 	}
 	if err := ctx.reserveNormalization(values[0], values[2]); err != nil {
 		return types.Null, err
 	}
 	path := make([][]byte, len(steps))
 	for i, step := range steps {
-		path[i] = step.Bytes()
+		if !step.IsNull() {
+			path[i] = append([]byte{}, step.Bytes()...)
+		}
 	}
-	return types.NewJSONResult(values[0].JSON().SetPath(path, values[2].JSON(), len(values) < 4 || values[3].Bool(), ctx.countWork))
+	return types.NewJSONResult(values[0].JSON().SetPath(path, values[2].JSON(), mayCreate, ctx.countWork))
 }
 
 func newJSONScalarConversion(target types.Type) conversion {

@@ -152,7 +152,11 @@ func (v Value) replaceElement(index int, replacement Value) (Value, error) {
 
 // SetPath implements jsonb_set, and #- if replacement is nil. mayCreate lets it add the last step of path.
 // Each step rebuilds its container, whose size it first passes to countWork, which can end the operation.
+// A nil element of path is an error if the path reaches it.
 func (v Value) SetPath(path [][]byte, replacement Value, mayCreate bool, countWork func(byteCount int) error) (_ Value, err error) {
+	if len(path) > 0 && path[0] == nil && v != nil {
+		return nil, sqlerror.New(pgerrcode.NullValueNotAllowedDataException, "path element is null")
+	}
 	if len(path) == 0 || v.GetKind() < Array {
 		return v, nil
 	}

@@ -58,3 +58,11 @@ SELECT jsonb_build_object('bb', 1e20::float8, 'a', ARRAY['x', NULL, 'y"'], 'c', 
 SELECT jsonb_build_object(10, 'a', 9, 'b', true, ARRAY[1, 2]), jsonb_build_array('NaN'::float8, ARRAY['[1,2]'::json], NULL::json, 'a'::char(3));
 SELECT jsonb_build_object('', 1, NULL::text, 2);
 SELECT jsonb_agg(v), jsonb_agg(ARRAY[n, n]), jsonb_agg(n * 1e30::float8), json_agg(v) FROM (VALUES (1, '{"b":1,"a":2}'::json), (2, NULL)) t (n, v);
+
+-- A path is checked only as far as it is followed
+SELECT '[]'::jsonb #- '{a}', '{}'::jsonb #- '{NULL}', jsonb_set('[]', '{a}', '1', false);
+SELECT jsonb_set('[]', '{a}', '1');
+SELECT '{"a": []}'::jsonb #- '{a,b}';
+SELECT '{"a": 1}'::jsonb #- '{b,NULL}', jsonb_set('[1]', '{3,NULL}', '2'), '{"": 1}'::jsonb #- '{""}';
+SELECT '{"a": 1}'::jsonb #- '{a,NULL}';
+SELECT jsonb_set('{}', '{NULL}', '1');
