@@ -125,7 +125,7 @@ func (s *statement) redefineExpressions(table, next *catalog.Table, changes []ty
 		if !isChanged(check.Expression.ListColumns()) {
 			continue
 		}
-		node, err := planner.ParseForTypeChange(s.evaluation, check.Expression, table)
+		node, err := planner.ParseForTypeChange(s.evaluation, check.Expression, table, next)
 		if err != nil {
 			return err
 		}

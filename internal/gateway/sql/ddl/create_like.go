@@ -7,6 +7,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 )
 
 // The bits of the INCLUDING options. The others concern features that Ordex lacks.
@@ -47,8 +48,11 @@ func (s *statement) addLikeColumns(table *catalog.Table, node *pg.TableLikeClaus
 	if err := s.schema.CheckAccess(s.host.GetPrincipal(), entry, catalog.Select); err != nil {
 		return nil, err
 	}
-	clause := likeClause{options: node.Options}
-	for _, column := range catalog.GetColumns(entry) {
+	clause, columns := likeClause{options: node.Options}, catalog.GetColumns(entry)
+	if entry.GetKind() == catalog.KindView {
+		columns, err = planner.DescribeViewColumns(s.schema, entry.(*catalog.Object))
+	}
+	for _, column := range columns {
 		if !column.Hidden && err == nil {
 			err = s.addLikeColumn(table, clause, &column)
 		}

@@ -82,7 +82,7 @@ func hasIndexExpressionOn(index *catalog.Index, position int) bool {
 func (s *statement) redefineIndexExpressions(table, next *catalog.Table, index *catalog.Index) error {
 	var totals expr.StoredTotals
 	return index.EditExpressions(func(expression *catalog.IndexExpression, isPredicate bool) error {
-		node, err := planner.ParseForTypeChange(s.evaluation, expression.Definition, table)
+		node, err := planner.ParseForTypeChange(s.evaluation, expression.Definition, table, next)
 		if err != nil {
 			return err
 		}

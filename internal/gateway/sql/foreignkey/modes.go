@@ -49,6 +49,7 @@ func (q *Queue) FollowRenames(schema *catalog.Catalog) {
 // so that no mode passes to another key with the same definition. newName is "" unless the statement is a rename.
 // isNew identifies the keys that the statement has added, which may have the names of those that it has dropped.
 func (q *Queue) FollowSchemaChange(schema *catalog.Catalog, newName string, isNew func(*catalog.Reference) bool) {
+	q.discardDroppedChecks(schema, isNew)
 	var modes []constraintMode
 	for _, mode := range q.modes {
 		if mode.reference == nil {

@@ -75,6 +75,31 @@ func (q *Queue) checkBatch(host Host, b *batch, mayBeOutdated bool) error {
 // DiscardChecks follows the end of all writes. The effects of SET CONSTRAINTS stay, for a retry.
 func (q *Queue) DiscardChecks() { *q = Queue{modes: q.modes} }
 
+// discardDroppedChecks removes the checks of the keys that a statement has dropped. A later key with the same columns could
+// otherwise inherit values of their former types.
+func (q *Queue) discardDroppedChecks(schema *catalog.Catalog, isNew func(*catalog.Reference) bool) {
+	q.deferred = slices.DeleteFunc(slices.Clone(q.deferred), func(b *batch) bool {
+		current := schema.FindReference(b.Reference)
+		isDropped := current == nil || isNew(current) && !hasSameTypes(b.Reference, current)
+		if isDropped {
+			q.sizeBytes -= b.sizeBytes
+		}
+		return isDropped
+	})
+}
+
+// hasSameTypes compares the key columns of two versions of a foreign key.
+func hasSameTypes(left, right *catalog.Reference) bool {
+	for i, position := range left.Columns {
+		parentPosition := left.ParentColumns[i]
+		if !left.Child.Columns[position].Type.IsVersionOf(right.Child.Columns[position].Type) ||
+			!left.Parent.Columns[parentPosition].Type.IsVersionOf(right.Parent.Columns[parentPosition].Type) {
+			return false
+		}
+	}
+	return true
+}
+
 // HasDeferredChecks reports whether a commit must be preceded by SetConstraints.
 func (q *Queue) HasDeferredChecks() bool { return len(q.deferred) > 0 }
 

@@ -131,6 +131,20 @@ func verifyView(schema *catalog.Catalog, view *catalog.Object, options Options) 
 	return err
 }
 
+// DescribeViewColumns returns the columns of view with their collations, which its descriptor omits.
+func DescribeViewColumns(schema *catalog.Catalog, view *catalog.Object) ([]catalog.Column, error) {
+	b := newBinder(schema, Options{})
+	b.stored = &storedText{isInspected: true}
+	item, err := b.bindView(newScope(nil), view)
+	columns := slices.Clone(view.View.Columns)
+	for position := 0; position < len(columns) && err == nil; position++ {
+		if b.getCollation(item.columns[position].value).isASCII() && columns[position].Type.Element().IsText() {
+			columns[position].Collation = "C"
+		}
+	}
+	return columns, err
+}
+
 // LacksGroupingKey reports whether view groups by a primary key that schema no longer has.
 func LacksGroupingKey(schema *catalog.Catalog, view *catalog.Object) bool {
 	return sqlerror.HasCode(verifyView(schema, view, Options{}), pgerrcode.GroupingError)

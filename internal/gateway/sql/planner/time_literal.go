@@ -11,8 +11,6 @@ import (
 
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
-	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
-	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
 	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
@@ -101,22 +99,5 @@ func (a assignedTypes) castClockLiterals(root *pg.Node) {
 			wrapInCast(node, target.FormatCastName())
 		}
 		return false
-	})
-}
-
-// ParseForTypeChange parses an expression of table, a column of which is about to change its type. The time literals are
-// written as the session prints their values, so that the new type reads them as a cast converts the rows.
-func ParseForTypeChange(ctx *expr.Context, definition catalog.Definition, table *catalog.Table) (*pg.Node, error) {
-	node, err := parser.ParseExpression(table.ExpandExpression(definition))
-	if err != nil {
-		return nil, err
-	}
-	b, s := newTableBinder(table)
-	b.trackLiterals(node)
-	if _, err := b.bindExpression(s, node); err != nil {
-		return nil, err
-	}
-	return node, b.assignedTypes.resolveTimes(ctx, func(literal types.Datum, target types.Type) bool {
-		return target.Element().IsDateTime() && !readsClock(literal, target)
 	})
 }

@@ -92,3 +92,12 @@ RESET ROLE; EXECUTE read_totals
 BEGIN; DROP TYPE phase CASCADE; SELECT count(*) FROM pg_matviews; ROLLBACK
 ALTER TABLE sales DROP amount CASCADE; DROP MATERIALIZED VIEW IF EXISTS overall
 DROP SCHEMA derived CASCADE; DROP ROLE view_owner, view_maintainer
+
+-- LIKE takes the collations of a view's columns.
+CREATE TABLE collated_products (code text COLLATE "C", name text)
+CREATE VIEW collated_view AS SELECT *, code || '' AS joined, name COLLATE "C" AS explicit, ARRAY[code] AS codes, length(code) FROM collated_products
+CREATE VIEW collated_nested AS TABLE collated_view
+CREATE MATERIALIZED VIEW collated_stored AS TABLE collated_nested
+CREATE TABLE collated_first (LIKE collated_nested); CREATE TABLE collated_second (LIKE collated_stored)
+SELECT table_name, column_name, collation_name FROM information_schema.columns WHERE table_name IN ('collated_first', 'collated_second') ORDER BY 1, 2
+INSERT INTO collated_first (code, name) VALUES ('Ä', 'Ä') RETURNING lower(code), lower(name)

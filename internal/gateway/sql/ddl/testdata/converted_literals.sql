@@ -1,0 +1,132 @@
+-- A literal of a constraint or an index keeps its meaning when its column changes its type.
+CREATE TYPE literal_phase AS ENUM ('open', 'paid', 'done')
+CREATE TYPE literal_other AS ENUM ('done', 'paid', 'open')
+CREATE TABLE literals (id int, value boolean); CREATE UNIQUE INDEX ON literals (id) WHERE value = 't'; INSERT INTO literals VALUES (1, true)
+ALTER TABLE literals ALTER value TYPE text
+INSERT INTO literals VALUES (1, true)
+SELECT count(*) FROM literals
+DROP TABLE literals
+CREATE TABLE literals (id int, value boolean); ALTER TABLE literals ADD CHECK (value IN ('t', 'yes') OR id = 2 OR value IS NULL); INSERT INTO literals VALUES (1, NULL)
+ALTER TABLE literals ALTER value TYPE text
+INSERT INTO literals VALUES (1, 't')
+SELECT count(*) FROM literals
+DROP TABLE literals
+CREATE TABLE literals (id int, value literal_phase); CREATE UNIQUE INDEX ON literals (id) WHERE value < 'done'; INSERT INTO literals VALUES (1, 'open')
+ALTER TABLE literals ALTER value TYPE text
+INSERT INTO literals VALUES (1, 'open')
+SELECT count(*) FROM literals
+DROP TABLE literals
+CREATE TABLE literals (id int, value literal_phase); CREATE UNIQUE INDEX ON literals (id) WHERE value BETWEEN 'open' AND 'done'; INSERT INTO literals VALUES (1, 'paid')
+ALTER TABLE literals ALTER value TYPE text
+INSERT INTO literals VALUES (1, 'paid')
+SELECT count(*) FROM literals
+DROP TABLE literals
+CREATE TABLE literals (id int, value literal_phase); CREATE UNIQUE INDEX ON literals (id) WHERE value <= ANY ('{paid}'); INSERT INTO literals VALUES (1, 'done')
+ALTER TABLE literals ALTER value TYPE text
+INSERT INTO literals VALUES (1, 'done')
+SELECT count(*) FROM literals
+DROP TABLE literals
+CREATE TABLE literals (id int, value literal_phase); CREATE UNIQUE INDEX ON literals (id) WHERE value < 'done'; INSERT INTO literals VALUES (1, 'open')
+ALTER TABLE literals ALTER value TYPE literal_other USING value::text::literal_other
+INSERT INTO literals VALUES (1, 'open')
+SELECT count(*) FROM literals
+DROP TABLE literals
+CREATE TABLE literals (id int, value text); CREATE UNIQUE INDEX ON literals (id) WHERE value > 'done'; INSERT INTO literals VALUES (1, 'open')
+ALTER TABLE literals ALTER value TYPE literal_phase USING value::literal_phase
+INSERT INTO literals VALUES (1, 'open')
+SELECT count(*) FROM literals
+DROP TABLE literals
+CREATE TABLE literals (id int, value char(3)); CREATE UNIQUE INDEX ON literals (id) WHERE value = 'ab '; INSERT INTO literals VALUES (1, 'ab')
+ALTER TABLE literals ALTER value TYPE varchar(5)
+INSERT INTO literals VALUES (1, 'ab')
+SELECT count(*) FROM literals
+DROP TABLE literals
+CREATE TABLE literals (id int, value char(3)); CREATE UNIQUE INDEX ON literals (id) WHERE value = 'ab '; INSERT INTO literals VALUES (1, 'ab')
+ALTER TABLE literals ALTER value TYPE text
+INSERT INTO literals VALUES (1, 'ab')
+SELECT count(*) FROM literals
+DROP TABLE literals
+CREATE TABLE literals (id int, value char(3)); CREATE UNIQUE INDEX ON literals (id) WHERE value = 'ab'; INSERT INTO literals VALUES (1, 'ab')
+ALTER TABLE literals ALTER value TYPE varchar(5)
+INSERT INTO literals VALUES (1, 'ab')
+SELECT count(*) FROM literals
+DROP TABLE literals
+CREATE TABLE literals (id int, value varchar(3)); CREATE UNIQUE INDEX ON literals (id) WHERE value = 'ab '; INSERT INTO literals VALUES (1, 'ab')
+ALTER TABLE literals ALTER value TYPE char(3)
+INSERT INTO literals VALUES (1, 'ab')
+SELECT count(*) FROM literals
+DROP TABLE literals
+CREATE TABLE literals (id int, value timestamp); ALTER TABLE literals ADD CHECK (value >= '2020-01-01 12:00'); INSERT INTO literals VALUES (1, '2020-02-01')
+ALTER TABLE literals ALTER value TYPE date
+INSERT INTO literals VALUES (1, '2020-01-01')
+SELECT count(*) FROM literals
+DROP TABLE literals
+CREATE TABLE literals (id int, value timestamp); CREATE UNIQUE INDEX ON literals (id) WHERE value >= '2020-01-01 12:00'; INSERT INTO literals VALUES (1, '2020-01-01')
+ALTER TABLE literals ALTER value TYPE date
+INSERT INTO literals VALUES (1, '2020-01-01')
+SELECT count(*) FROM literals
+DROP TABLE literals
+CREATE TABLE literals (id int, value timestamp); ALTER TABLE literals ADD CHECK (value <> ALL ('{2020-01-01 12:00}')); INSERT INTO literals VALUES (1, '2020-02-01')
+ALTER TABLE literals ALTER value TYPE date
+INSERT INTO literals VALUES (1, '2020-01-01')
+SELECT count(*) FROM literals
+DROP TABLE literals
+CREATE TABLE literals (id int, value timestamp); ALTER TABLE literals ADD CHECK (value >= '2020-01-01'); INSERT INTO literals VALUES (1, '2020-02-01')
+ALTER TABLE literals ALTER value TYPE date
+INSERT INTO literals VALUES (1, '2020-01-01')
+SELECT count(*) FROM literals
+DROP TABLE literals
+CREATE TABLE literals (id int, value integer); ALTER TABLE literals ADD CHECK (value < '200'); INSERT INTO literals VALUES (1, 10)
+ALTER TABLE literals ALTER value TYPE text
+INSERT INTO literals VALUES (1, 1000)
+SELECT count(*) FROM literals
+DROP TABLE literals
+CREATE TABLE literals (id int, value integer); CREATE UNIQUE INDEX ON literals (id) WHERE value = '010'; INSERT INTO literals VALUES (1, 10)
+ALTER TABLE literals ALTER value TYPE text
+INSERT INTO literals VALUES (1, 10)
+SELECT count(*) FROM literals
+DROP TABLE literals
+CREATE TABLE literals (id int, value integer); ALTER TABLE literals ADD CHECK (value < '200'); INSERT INTO literals VALUES (1, 10)
+ALTER TABLE literals ALTER value TYPE bigint
+INSERT INTO literals VALUES (1, 1000)
+SELECT count(*) FROM literals
+DROP TABLE literals
+CREATE TABLE literals (id int, value integer); ALTER TABLE literals ADD CHECK (value < '200'); INSERT INTO literals VALUES (1, 10)
+ALTER TABLE literals ALTER value TYPE numeric
+INSERT INTO literals VALUES (1, 1000)
+SELECT count(*) FROM literals
+DROP TABLE literals
+CREATE TABLE literals (id int, value text); ALTER TABLE literals ADD CHECK (value < '200'); INSERT INTO literals VALUES (1, '10')
+ALTER TABLE literals ALTER value TYPE integer USING value::int
+INSERT INTO literals VALUES (1, '1000')
+SELECT count(*) FROM literals
+DROP TABLE literals
+CREATE TABLE literals (id int, value numeric); CREATE UNIQUE INDEX ON literals (id) WHERE value = '1.0'; INSERT INTO literals VALUES (1, 1.00)
+ALTER TABLE literals ALTER value TYPE text
+INSERT INTO literals VALUES (1, 1.00)
+SELECT count(*) FROM literals
+DROP TABLE literals
+CREATE TABLE literals (id int, value real); ALTER TABLE literals ADD CHECK (value <= '0.1'); INSERT INTO literals VALUES (1, '0.1')
+ALTER TABLE literals ALTER value TYPE double precision
+INSERT INTO literals VALUES (1, 0.1000000001)
+SELECT count(*) FROM literals
+DROP TABLE literals
+CREATE TABLE literals (id int, value double precision); ALTER TABLE literals ADD CHECK (value <= '0.1'); INSERT INTO literals VALUES (1, 0)
+ALTER TABLE literals ALTER value TYPE real
+INSERT INTO literals VALUES (1, '0.1')
+SELECT count(*) FROM literals
+DROP TABLE literals
+CREATE TABLE literals (id int, value numeric); ALTER TABLE literals ADD CHECK (value < '1.5'); INSERT INTO literals VALUES (1, 1)
+ALTER TABLE literals ALTER value TYPE integer
+INSERT INTO literals VALUES (1, 2)
+SELECT count(*) FROM literals
+DROP TABLE literals
+CREATE TABLE literals (id int, value text[]); ALTER TABLE literals ADD CHECK (value @> '{a}'); INSERT INTO literals VALUES (1, '{a}')
+ALTER TABLE literals ALTER value TYPE varchar[]
+INSERT INTO literals VALUES (1, '{b}')
+SELECT count(*) FROM literals
+DROP TABLE literals
+CREATE TABLE literals (id int, flag boolean DEFAULT 't', amount int DEFAULT '01', code char(3) DEFAULT 'a ', day timestamp DEFAULT '2020-01-01 12:00')
+ALTER TABLE literals ALTER flag TYPE text, ALTER amount TYPE text, ALTER code TYPE text, ALTER day TYPE text
+INSERT INTO literals (id) VALUES (1) RETURNING *
+DROP TABLE literals

@@ -1,0 +1,53 @@
+package ddl_test
+
+import (
+	"fmt"
+	"testing"
+
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
+)
+
+// PostgreSQL refuses these changes, since it has no operator for the new type and the old one.
+func TestEqualityWithLiteralSurvivesTypeChange(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	client.MustRun("CREATE TYPE phase AS ENUM ('open', 'done'); CREATE TYPE other AS ENUM ('done', 'open')")
+	for _, test := range [][4]string{
+		{"phase", "text", "value = 'open'", "open"},
+		{"phase", "other", "value IN ('open', 'done')", "open"},
+		{"text", "phase", "coalesce(value, 'done') <> 'done'", "open"},
+		{"text", "phase", "CASE value WHEN 'open' THEN true END", "open"},
+		{"phase", "text", "value = ANY ('{open}')", "open"},
+		{"phase[]", "text[]", "value @> '{open}'", "{open}"},
+		{"text", "integer", "value IS NOT DISTINCT FROM '7'", "7"},
+	} {
+		insert := "INSERT INTO items VALUES (1, '" + test[3] + "')"
+		client.MustRun(fmt.Sprintf("CREATE TABLE items (id int, value %s); CREATE UNIQUE INDEX ON items (id) WHERE %s; %s", test[0], test[2], insert))
+		client.MustRun(fmt.Sprintf("ALTER TABLE items ALTER value TYPE %[1]s USING value::text::%[1]s", test[1]))
+		client.Expect(insert, "ERROR 23505")
+		client.MustRun("DROP TABLE items")
+	}
+}
+
+// PostgreSQL refuses ALTER TABLE while checks are pending.
+func TestDeferredChecksEndWithTheirForeignKey(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	const (
+		addKey  = "ADD CONSTRAINT items_order FOREIGN KEY (order_id) REFERENCES orders DEFERRABLE INITIALLY DEFERRED"
+		dropKey = "ALTER TABLE items DROP CONSTRAINT items_order"
+		convert = "ALTER order_id TYPE numeric"
+	)
+	for migration, expected := range map[string]string{
+		dropKey + "; ALTER TABLE orders ALTER id TYPE numeric; ALTER TABLE items " + convert + "; ALTER TABLE items " + addKey: "COMMIT",
+		dropKey + "; ALTER TABLE orders ALTER id TYPE numeric; ALTER TABLE items " + addKey + " NOT VALID":                     "COMMIT",
+		"ALTER TABLE orders ALTER id TYPE bigint; DELETE FROM orders":                                                          "ERROR 23503",
+		"INSERT INTO items VALUES (2, 3); SAVEPOINT s; " + dropKey + "; ROLLBACK TO s":                                         "ERROR 23503",
+		"INSERT INTO items VALUES (2, 3); ALTER TABLE orders RENAME TO renamed; ALTER TABLE items ALTER order_id TYPE bigint":  "ERROR 23503",
+	} {
+		client.MustRun(`DROP TABLE IF EXISTS items, orders; CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE items (id int PRIMARY KEY, order_id int);
+			INSERT INTO orders VALUES (1000000), (2); ALTER TABLE items ` + addKey)
+		client.MustRun("BEGIN; INSERT INTO items VALUES (1, 1000000); DELETE FROM orders WHERE id = 2; " + migration)
+		client.Expect("COMMIT", expected)
+	}
+}

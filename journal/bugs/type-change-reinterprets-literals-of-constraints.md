@@ -1,0 +1,13 @@
+# A change of type reinterpreted the literals of constraints
+
+- **Found by:** An independent tester of schema changes and access (a model).
+- **Symptom:** After a change from `boolean` to `text`, a unique index `WHERE value = 't'` covered no row. After one from `timestamp` to
+  `date`, `CHECK (value >= '2020-01-01 12:00')` accepted the midnight before.
+- **Cause:** A definition stores a quoted literal without its type, and `ALTER COLUMN ... TYPE` bound it against the new column.
+- **Fix:** The change compares each literal's old and new type. It stays as it is if the two values are casts of each other, and either the
+  order is kept or only equality is tested. Otherwise it gets a cast to its old type, as in PostgreSQL, or the change fails with 42883 where
+  the types have no common order.
+- **Rejected:** Storing the types, which changes the format. Refusing whatever PostgreSQL refuses: `WHERE state = 'open'` survives a change
+  between enums and text correctly.
+- **Test:** `converted_literals.sql`, `TestEqualityWithLiteralSurvivesTypeChange`.
+- **Cost:** None.
