@@ -177,7 +177,8 @@ func TestPsqlLoadsUnmarkedDump(t *testing.T) {
 		CREATE VIEW clock AS SELECT 'now'::timestamptz AS read_at, json_typeof(JSON_OBJECT('a': jsonb '1'))`)
 	dsn := sqltest.StartCluster(t).DSNs[0]
 	psql := []string{filepath.Join(binaryDirectory, "psql"), "-X", "-v", "ON_ERROR_STOP=1", dsn}
-	runCommand(t, c.DataDirectory, append(psql, "-f", writeDump(t, c.oldBinary, c.DSNs[0]))...)
+	const settings = "SET ordex.dump_mode = on; SET ordex.legacy_definitions = '*'"
+	runCommand(t, c.DataDirectory, append(psql, "-c", settings, "-f", writeDump(t, c.oldBinary, c.DSNs[0]))...)
 	client := sqltest.Connect(t, dsn)
 	client.Expect("SELECT id, xmin FROM boxes", "1|2")
 	client.Expect("INSERT INTO boxes DEFAULT VALUES RETURNING created_at = now()", "t\nINSERT 0 1")

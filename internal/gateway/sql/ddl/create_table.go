@@ -181,7 +181,7 @@ func (s *statement) mergeRepeatedKeys(constraints []tableConstraint) []tableCons
 		if index < 0 {
 			index = slices.IndexFunc(constraints[:i], repeats(pg.ConstrType_CONSTR_UNIQUE))
 		}
-		if index >= 0 && (constraints[index].Conname == "" || key.Conname == "" || !s.acceptDumpedConstraint(key.Conname)) {
+		if index >= 0 && (constraints[index].Conname == "" || key.Conname == "" || !s.isInDumpMode()) {
 			constraints[index].Constraint = proto.CloneOf(constraints[index].Constraint)
 			constraints[index].Conname = cmp.Or(constraints[index].Conname, key.Conname)
 			constraints = slices.Delete(constraints, i, i+1)

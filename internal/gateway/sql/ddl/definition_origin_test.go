@@ -1,21 +1,23 @@
 package ddl_test
 
 import (
-	"fmt"
 	"testing"
-
-	"github.com/stretchr/testify/assert"
 
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 )
 
-func TestAmbiguousDefinitionGetsNotice(t *testing.T) {
+func TestLayoutOfOldDumpHasNoMeaning(t *testing.T) {
 	t.Parallel()
 	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
-	client.MustRun("SET application_name = psql")
-	const format = "CREATE TABLE %s (\n    created_at timestamp with time zone DEFAULT (%s)\n);"
-	assert.Contains(t, client.DescribeOutcome(fmt.Sprintf(format, "events", "'now'")), "NOTICE 01000")
-	assert.NotContains(t, client.DescribeOutcome(fmt.Sprintf(format, "visits", "now()")), "NOTICE")
+	client.MustRun("SET application_name = psql; CREATE TABLE parents (id int PRIMARY KEY)")
+	client.MustRun("CREATE TABLE events (\n    id numeric,\n    created_at timestamp with time zone DEFAULT ('now'),\n" +
+		"    CONSTRAINT a UNIQUE (id),\n    CONSTRAINT b UNIQUE (id)\n);")
+	client.Expect("INSERT INTO events DEFAULT VALUES RETURNING created_at < now()", "t\nINSERT 0 1")
+	client.Expect("SELECT conname FROM pg_constraint WHERE conrelid = 'events'::regclass", "a")
+	client.Expect("ALTER TABLE events ADD CONSTRAINT c FOREIGN KEY (id) REFERENCES parents(id);", "ERROR 42804")
+	client.Expect("CREATE TABLE boxes (\n    xmin integer\n);", "ERROR 42701")
+	client.MustRun("CREATE VIEW public.report (body) AS SELECT JSON_OBJECT('a': '1'::jsonb);")
+	client.Expect("TABLE report", `{"a": 1}`)
 }
 
 func TestHandwrittenStatementIsNotTakenForUnmarkedDump(t *testing.T) {

@@ -19,7 +19,7 @@ var numberRanks = map[types.Kind]int{types.KindNumeric: 1, types.KindFloat4: 2, 
 func (s *statement) checkKeyIsConvertible(childTable, parentTable *catalog.Table, key *catalog.ForeignKey) error {
 	for i, position := range key.Columns {
 		child, parent := &childTable.Columns[position], &parentTable.Columns[key.ParentColumns[i]]
-		if numberRanks[child.Type.Kind] > numberRanks[parent.Type.Kind] && !s.acceptDumpedConstraint(key.Name) {
+		if numberRanks[child.Type.Kind] > numberRanks[parent.Type.Kind] && !s.isInDumpMode() {
 			return sqlerror.Newf(pgerrcode.DatatypeMismatch, `foreign key constraint "%s" cannot convert "%s" of type %s to the type %s of "%s"`,
 				key.Name, child.Name, child.Type, parent.Type, parent.Name)
 		}

@@ -10,7 +10,7 @@ import (
 // refuseReservedName returns the error for a name that would keep PostgreSQL from loading a dump. Earlier releases
 // accepted such names, so the load of a dump does too.
 func (s *statement) refuseReservedName(cause *sqlerror.Error) error {
-	if s.isInDumpMode() || s.isInUnmarkedDump() {
+	if s.isInDumpMode() {
 		return nil
 	}
 	return cause

@@ -19,8 +19,6 @@ type statement struct {
 	evaluation *expr.Context
 	// isOnlyStatement reports that the transaction has no other statement, so a step may commit by itself.
 	isOnlyStatement bool
-	// hasReportedAmbiguity limits reportAmbiguousDefinition to one notice.
-	hasReportedAmbiguity bool
 	// cascades describes what CASCADE has dropped since the last notice.
 	cascades []string
 	// isRenamingSchema reports that entries move together into an empty schema, which creates no conflict of names.

@@ -29,8 +29,6 @@ const (
 	OriginDump
 	// OriginLegacy is OriginDump for a definition of release 0.2 or earlier. It keeps their syntax and variants.
 	OriginLegacy
-	// OriginUnmarkedDump is a statement that only has the layout of a dump of those releases. It keeps their syntax and clock literals.
-	OriginUnmarkedDump
 )
 
 // Definer binds new definitions, and returns their stored form.
@@ -44,8 +42,8 @@ type Definer struct {
 
 // bind passes a copy of node to bindRoot, which must bind it with b. It returns the copy for b.createDefinition, also with an error.
 func (d Definer) bind(b *binder, node *pg.Node, bindRoot func(root *pg.Node) error) (*pg.Node, error) {
-	root, hasLegacySyntax := proto.CloneOf(node), d.Origin == OriginLegacy || d.Origin == OriginUnmarkedDump
-	if hasLegacySyntax {
+	root := proto.CloneOf(node)
+	if d.Origin == OriginLegacy {
 		convertLegacySyntax(root, bindRoot)
 	}
 	if d.Origin != OriginUser && root.GetSelectStmt() != nil {
@@ -60,8 +58,7 @@ func (d Definer) bind(b *binder, node *pg.Node, bindRoot func(root *pg.Node) err
 		return root, err
 	}
 	err := b.assignedTypes.resolveTimes(d.Context, func(literal types.Datum, target types.Type) bool {
-		return expr.DependsOnSession(literal, target) &&
-			(d.resolvesAllTimes || d.Origin == OriginUser || d.Origin == OriginUnmarkedDump && !readsClock(literal, target))
+		return expr.DependsOnSession(literal, target) && (d.resolvesAllTimes || d.Origin == OriginUser)
 	})
 	b.assignedTypes.castClockLiterals(root)
 	return root, err

@@ -72,12 +72,10 @@ func listSeparateCheckNames(table *catalog.Table) (names []string) {
 	return names
 }
 
-// schemaHost is the functionHost of a schema statement. It implements ddl.QueryTextSource and ddl.TableLoader.
+// schemaHost is the functionHost of a schema statement. It implements ddl.TableLoader.
 type schemaHost struct {
 	functionHost
-	queryText string
-	load      *ddl.TableLoad
+	load *ddl.TableLoad
 }
 
-func (h schemaHost) GetQueryText() string         { return h.queryText }
 func (h schemaHost) GetTableLoad() *ddl.TableLoad { return h.load }

@@ -263,7 +263,7 @@ func (p *portal) runSchemaStatement(node *pg.Node, isOnlyStatement bool, load *d
 	}
 	p.portals.startOthers(p)
 	defer func(host expr.Session) { p.context.Session = host }(p.context.Session)
-	p.context.Session = schemaHost{functionHost{p.components}, p.prepared.text, load}
+	p.context.Session = schemaHost{functionHost{p.components}, load}
 	isRetryable, err := p.transaction.ChangeSchema(p.getContext(), node, &p.context, isOnlyStatement)
 	p.isFinal = !isRetryable
 	return err
