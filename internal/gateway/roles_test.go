@@ -124,3 +124,24 @@ func TestOnlySuperusersTurnForeignKeysOff(t *testing.T) {
 		sqltest.Connect(t, location.String()).Expect(insertOrphan, "ERROR 23503")
 	}
 }
+
+func TestSetRoleKeepsItsRoleThroughRenames(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	administrator, session := sqltest.Connect(t, dsn), sqltest.Connect(t, dsn)
+	administrator.MustRun("CREATE ROLE first; CREATE ROLE second")
+	session.MustRun("SET ROLE first")
+	withDefault := sqltest.Connect(t, dsn+"&role=first")
+	administrator.MustRun("ALTER ROLE first RENAME TO former; ALTER ROLE second RENAME TO first")
+	for _, text := range []string{"SET jit = on", "RESET ALL", "BEGIN; SET LOCAL ROLE first; RESET ALL; COMMIT", "BEGIN; SET ROLE first; ROLLBACK"} {
+		session.MustRun(text)
+		session.Expect("SELECT current_user", "former")
+	}
+	for _, text := range []string{"SET jit = on", "SET ROLE first; RESET ROLE", "DISCARD ALL"} {
+		withDefault.MustRun(text)
+		withDefault.Expect("SELECT current_user", "former")
+	}
+	session.Expect("SET ROLE first; SELECT current_user", "SET\nfirst")
+	administrator.MustRun("DROP ROLE first; CREATE ROLE first; CREATE TABLE cards (id int); GRANT SELECT ON cards TO first")
+	session.Expect("TABLE cards", "ERROR 42501")
+}

@@ -15,6 +15,7 @@ type Login struct {
 	// role is nil unless the user may log in.
 	role             *catalog.Object
 	databaseSettings map[string]string
+	schema           *catalog.Catalog
 }
 
 // FindLogin returns the login of the user that a startup message names.
@@ -27,7 +28,7 @@ func (e *Engine) FindLogin(userName string) (Login, error) {
 	if role := schema.FindObject(catalog.KindRole, userName); role != nil && role.Role.CanLogIn {
 		role = role.Clone()
 		role.Role.Settings = removeUnusableRole(schema, role.ID, role.Role.Settings)
-		return Login{role, removeUnusableRole(schema, role.ID, stored.GetSettings().Values)}, nil
+		return Login{role, removeUnusableRole(schema, role.ID, stored.GetSettings().Values), schema}, nil
 	}
 	return Login{}, nil
 }

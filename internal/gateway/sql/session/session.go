@@ -15,6 +15,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/activity"
 	"ordex.invalid/ordex.git/internal/gateway/sql/admission"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
 	"ordex.invalid/ordex.git/internal/gateway/sql/plancache"
 	"ordex.invalid/ordex.git/internal/gateway/sql/publisher"
@@ -62,6 +63,9 @@ func (e *Engine) OpenSession(client Client, login Login, clientAddress string, s
 	state, err := settings.NewSessionState(login.role, e.services.Client.IsStandby, login.databaseSettings, startupSettings)
 	if err != nil {
 		return nil, err
+	}
+	if role := login.schema.FindObject(catalog.KindRole, state.Current.RoleName); role != nil {
+		state.PinRole(role.ID)
 	}
 	s := &Session{components: components{engine: e, client: client, ticket: e.admission.NewTicket(), settings: state}}
 	s.textMemory = s.newTextMemory()

@@ -53,7 +53,7 @@ func (c *components) changeSettings(change func() error) error {
 	if err == nil && !c.settings.Current.HasSameReadTime(previous) {
 		err = c.transaction.FollowReadTime()
 	}
-	if err == nil && c.settings.Current.RoleName != previous.RoleName {
+	if err == nil && (c.settings.Current.RoleName != previous.RoleName || c.settings.Current.RoleID != previous.RoleID) {
 		err = c.transaction.CheckRole(c.getContext())
 	}
 	if err != nil {

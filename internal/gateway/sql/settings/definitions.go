@@ -88,7 +88,7 @@ var definitions = []definition{
 	}},
 	{name: readTimeSetting, apply: applyReadTime},
 	{name: roleSetting, defaultValue: NoRole, apply: func(target *Values, value string) (string, error) {
-		target.RoleName = strings.Clone(value)
+		target.RoleName, target.RoleID = strings.Clone(value), 0
 		return value, nil
 	}},
 	{name: "row_security", defaultValue: "on", apply: applyBoolean},

@@ -98,11 +98,33 @@ func (s *State) Reset(name string, isLocal bool) error {
 	if err != nil {
 		return err
 	}
+	if setting.name == roleSetting {
+		return s.restoreRole(s.initial, isLocal)
+	}
 	value, _ := s.initial.getValue(setting)
 	if err := s.setValue(name, value, isLocal); err != nil || setting.name != sessionUserSetting {
 		return err
 	}
 	return s.Reset(roleSetting, isLocal)
+}
+
+// PinRole follows a change of the setting role. The session keeps the role with the ID, whatever its name becomes.
+func (s *State) PinRole(roleID uint32) {
+	name := s.Current.RoleName
+	for _, values := range []**Values{&s.initial, &s.committed, &s.pending, &s.Current} {
+		if (*values).RoleName == name && (*values).RoleID == 0 && roleID != 0 && name != NoRole {
+			*values = new(**values)
+			(*values).RoleID = roleID
+		}
+	}
+}
+
+func (s *State) restoreRole(source *Values, isLocal bool) error {
+	err := s.setValue(roleSetting, source.RoleName, isLocal)
+	if err == nil {
+		s.PinRole(source.RoleID)
+	}
+	return err
 }
 
 // SetSuperuser makes is_superuser describe the current role.

@@ -91,9 +91,9 @@ func (s *State) Apply(node *pg.VariableSetStmt) error {
 		return s.SetTransactionModes(node.Args, node.Name == "TRANSACTION")
 	case pg.VariableSetKind_VAR_RESET_ALL:
 		// As in PostgreSQL, only RESET ROLE and DISCARD ALL end SET ROLE.
-		sessionRole, currentRole := s.pending.RoleName, s.Current.RoleName
+		pending, current := s.pending, s.Current
 		s.ResetAll()
-		return cmp.Or(s.Set(roleSetting, sessionRole, false), s.Set(roleSetting, currentRole, true))
+		return cmp.Or(s.restoreRole(pending, false), s.restoreRole(current, true))
 	case pg.VariableSetKind_VAR_SET_CURRENT:
 		return sqlerror.NewUnsupported("SET FROM CURRENT")
 	}

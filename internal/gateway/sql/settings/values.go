@@ -44,6 +44,8 @@ type Values struct {
 	LockTimeout         time.Duration
 	SearchPath          catalog.SearchPathSetting
 	RoleName            string
+	// RoleID is the role that had RoleName when that was set, or 0 until PinRole.
+	RoleID uint32
 	// IsReplica turns the checks and actions of foreign keys off.
 	IsReplica bool
 	// ReadTime is nil unless queries read the past.

@@ -16,23 +16,28 @@ type identity struct {
 	loginRoleID    uint32
 	catalogVersion uint64
 	roleName       string
+	roleID         uint32
 	// current is login unless SET ROLE has chosen a role of which login is a member. err says why not.
 	login, current *catalog.Principal
 	err            error
 }
 
-func (i *identity) update(schema *catalog.Catalog, roleName string) {
-	if i.current != nil && i.catalogVersion == schema.Version && i.roleName == roleName {
+func (i *identity) update(schema *catalog.Catalog, roleName string, roleID uint32) {
+	if i.current != nil && i.catalogVersion == schema.Version && i.roleName == roleName && i.roleID == roleID {
 		return
 	}
 	login := schema.NewPrincipal(i.loginRoleID)
-	*i = identity{loginRoleID: login.ID, catalogVersion: schema.Version, roleName: roleName, login: login, current: login}
+	*i = identity{loginRoleID: login.ID, catalogVersion: schema.Version, roleName: roleName, roleID: roleID, login: login, current: login}
 	if roleName == settings.NoRole {
 		return
 	}
 	// A session whose role is dropped or revoked must not regain the privileges that it gave up.
 	i.current = &catalog.Principal{}
-	switch role := schema.FindObject(catalog.KindRole, roleName); {
+	role := schema.GetObject(roleID)
+	if roleID == 0 {
+		role = schema.FindObject(catalog.KindRole, roleName)
+	}
+	switch {
 	case role == nil:
 		i.err = sqlerror.Newf(pgerrcode.InvalidParameterValue, `role "%s" does not exist`, roleName)
 	case !login.CanActAs(role.ID):
@@ -51,7 +56,7 @@ func (t *Transaction) getKnownCatalog() *catalog.Catalog {
 }
 
 func (t *Transaction) getIdentity() *identity {
-	t.identity.update(t.getKnownCatalog(), t.settings.Current.RoleName)
+	t.identity.update(t.getKnownCatalog(), t.settings.Current.RoleName, t.settings.Current.RoleID)
 	return &t.identity
 }
 
@@ -78,7 +83,10 @@ func (t *Transaction) CheckRole(ctx context.Context) error {
 		return sqlerror.New(pgerrcode.InsufficientPrivilege, `cannot set parameter "role" within the action of a foreign key`)
 	}
 	_, err := t.GetCatalog(ctx)
-	return cmp.Or(err, t.getIdentity().err)
+	if err = cmp.Or(err, t.getIdentity().err); err == nil {
+		t.settings.PinRole(t.getIdentity().current.ID)
+	}
+	return err
 }
 
 // CheckSuperuser precedes an action that only a superuser may take. It pins no snapshot that the transaction lacks.
