@@ -1,9 +1,11 @@
 package ddl_test
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -187,4 +189,31 @@ func TestRestartedChangeUnlocksRenamedTable(t *testing.T) {
 	first.Expect("INSERT INTO archive VALUES (1)", "INSERT 0 1")
 	first.Expect("BEGIN; ALTER TABLE archive ADD size int; COMMIT", "BEGIN\nALTER TABLE\nCOMMIT")
 	second.Expect("COMMIT", "COMMIT")
+}
+
+func TestSchemaChangeGetsItsLockBesideOverlappingTransactions(t *testing.T) {
+	t.Parallel()
+	const writerCount, transactionDuration = 12, 6 * time.Second
+	dsns := sqltest.StartCluster(t).DSNs
+	migrator := sqltest.Connect(t, dsns[0])
+	migrator.MustRun("CREATE TABLE jobs (id int)")
+	ctx, stop := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	for index := range writerCount {
+		writer := sqltest.Connect(t, dsns[1])
+		writer.MustRun("BEGIN; INSERT INTO jobs VALUES (1)")
+		writers.Go(func() {
+			// The first transactions end in turn, so one of the later ones has always just begun.
+			for duration := transactionDuration * time.Duration(index+1) / writerCount; ctx.Err() == nil; duration = transactionDuration {
+				select {
+				case <-ctx.Done():
+				case <-time.After(duration):
+					writer.Expect("COMMIT; BEGIN; INSERT INTO jobs VALUES (1)", "COMMIT\nBEGIN\nINSERT 0 1")
+				}
+			}
+		})
+	}
+	migrator.Expect("ALTER TABLE jobs ADD note text", "ALTER TABLE")
+	stop()
+	writers.Wait()
 }

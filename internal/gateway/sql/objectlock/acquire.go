@@ -12,11 +12,8 @@ import (
 
 // A queued strong request stops new weak locks, so that the present ones drain. If they do not within the drain timeout, the request
 // is deferred: new weak locks are granted again while it waits for those that it has met. Then it is queued with twice the timeout.
-// So an idle transaction stops no other, and overlapping transactions that are shorter than maxDrainTimeout cannot starve the request.
-const (
-	minDrainTimeout = 100 * time.Millisecond
-	maxDrainTimeout = 5 * time.Second
-)
+// So an idle transaction stops no other, and overlapping transactions cannot starve the request.
+const minDrainTimeout = 100 * time.Millisecond
 
 // ErrNotAvailable is the result of a request with IsNowait that would wait.
 var ErrNotAvailable = errors.New("the lock is not available")
@@ -84,7 +81,7 @@ type acquisition struct {
 }
 
 func (a *acquisition) run() error {
-	for timeout := minDrainTimeout; ; timeout = min(2*timeout, maxDrainTimeout) {
+	for timeout, previousDeferral := minDrainTimeout, time.Duration(0); ; {
 		if isGranted, err := a.changeState(metapb.LockQueued); isGranted || err != nil {
 			return err
 		}
@@ -97,9 +94,13 @@ func (a *acquisition) run() error {
 		if _, err := a.changeState(metapb.LockDeferred); err != nil {
 			return err
 		}
+		startTime := time.Now()
 		if err := a.waitUntilReady(0); err != nil {
 			return err
 		}
+		// Two long deferrals in a row show that long transactions are usual, and save the steps up to their duration.
+		deferral := time.Since(startTime)
+		timeout, previousDeferral = 2*max(timeout, min(deferral, previousDeferral)), deferral
 	}
 }
 
