@@ -105,6 +105,17 @@ func (d Definition) WithRenamedIndex(table *Table, oldName, newName string) (_ D
 	return d, isNamed
 }
 
+// ListNamedIndexes returns the regclass literals of d, outside arrays, that name an index.
+func (d Definition) ListNamedIndexes() []Part {
+	return slices.DeleteFunc(slices.Clone(d.Parts), func(part Part) bool { return part.Kind != PartRelationName || part.Key == "" })
+}
+
+// HasNamedIndex reports whether c has the index that part names.
+func (c *Catalog) HasNamedIndex(part Part) bool {
+	table, isTable := c.GetEntry(part.ID).(*Table)
+	return isTable && table.FindIndex(part.Key) != nil
+}
+
 // editParts returns a copy of parts, to each of which and to whose elements edit has been applied.
 func editParts(parts []Part, edit func(*Part)) []Part {
 	parts = slices.Clone(parts)

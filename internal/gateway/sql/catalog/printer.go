@@ -95,8 +95,10 @@ func (p printer) findLateLookup(part Part) (kind PartKind, suffix string) {
 		if !name.Kind.IsName() {
 			return false
 		}
-		if entry := p.findEntry(p.lookUpName(name)); entry != nil {
-			return GetView(entry) != nil && !p.isCreated[entry.GetID()]
+		name = p.lookUpName(name)
+		if entry := p.findEntry(name); entry != nil {
+			isIndexDropped := name.Kind == PartRelationName && name.Key != "" && !p.catalog.HasNamedIndex(name)
+			return isIndexDropped || GetView(entry) != nil && !p.isCreated[entry.GetID()]
 		}
 		return !isBuiltInName(name)
 	}

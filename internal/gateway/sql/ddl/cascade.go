@@ -73,6 +73,14 @@ func (s *statement) dropIfDependent(before *catalog.Catalog, object *catalog.Obj
 	if object.Publication != nil {
 		return s.removeDanglingMembers(object, behavior)
 	}
+	if object.View != nil {
+		for _, index := range object.View.Query.ListNamedIndexes() {
+			if before.HasNamedIndex(index) && !s.schema.HasNamedIndex(index) {
+				s.dropEntry(object.ID)
+				return s.checkDescribedCascade("index "+index.Key, catalog.DescribeEntry(object), behavior)
+			}
+		}
+	}
 	missing := s.schema.FindMissing(object.Dependencies)
 	if missing == nil {
 		return nil

@@ -1,11 +1,15 @@
 package ddl
 
 import (
+	"cmp"
+
+	"github.com/jackc/pgerrcode"
 	"golang.org/x/sync/errgroup"
 
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
 	"ordex.invalid/ordex.git/internal/api/job"
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/bulk"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
@@ -34,7 +38,17 @@ type indexBuild struct {
 func (s *statement) buildIndexOnline(table *catalog.Table, index *catalog.Index, splitKeys [][]byte) error {
 	// A build can outlast the time for which a snapshot should be pinned.
 	s.host.UnpinSnapshot()
-	return (&indexBuild{statement: s, locker: s.host, table: table, index: index}).runJob(index.Name, splitKeys)
+	build := &indexBuild{statement: s, locker: s.host, table: table, index: index}
+	err := build.runJob(index.Name, splitKeys)
+	if err == nil || s.ctx.Err() != nil || !s.manager.hasStrongLocks() {
+		return err
+	}
+	current, isTable := s.manager.GetLatestCatalog().GetEntry(table.ID).(*catalog.Table)
+	if !isTable || current.GetPrimaryIndex().ID == table.GetPrimaryIndex().ID || !sqlerror.HasCode(err, pgerrcode.SerializationFailure) {
+		return err
+	}
+	// Frequent REFRESH or TRUNCATE would fail every attempt, so the next one makes them wait.
+	return cmp.Or(s.host.LockObjects(s.ctx, metapb.ModeShareUpdateExclusive, table.ID), markLockWaitConflict(err))
 }
 
 func (b *indexBuild) runJob(description string, splitKeys [][]byte) error {

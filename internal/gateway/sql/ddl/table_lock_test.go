@@ -217,3 +217,18 @@ func TestSchemaChangeGetsItsLockBesideOverlappingTransactions(t *testing.T) {
 	stop()
 	writers.Wait()
 }
+
+func TestIndexBuildEndsBesideFrequentReplacementOfRows(t *testing.T) {
+	t.Parallel()
+	dsns := sqltest.StartCluster(t).DSNs
+	builder, loader := sqltest.Connect(t, dsns[0]), sqltest.Connect(t, dsns[1])
+	const query = "SELECT id, ARRAY[id % 100] AS tags FROM generate_series(1, 2000) id"
+	builder.MustRun("CREATE MATERIALIZED VIEW products AS " + query + "; CREATE TABLE items AS " + query)
+	for name, replaceRows := range map[string]string{"products": "REFRESH MATERIALIZED VIEW products", "items": "TRUNCATE items; INSERT INTO items " + query} {
+		runDuring(func() { assert.NotContains(t, loader.Run(replaceRows), "ERROR") }, func() {
+			builder.Expect("CREATE INDEX ON "+name+" USING gin (tags)", "CREATE INDEX")
+			builder.Expect("CREATE UNIQUE INDEX ON "+name+" (id)", "CREATE INDEX")
+		})
+		builder.Expect("SELECT count(*) FROM "+name+" WHERE tags @> '{7}' OR id = 8", "21")
+	}
+}

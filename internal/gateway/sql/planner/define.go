@@ -96,6 +96,10 @@ func (d Definer) DefineView(schema *catalog.Catalog, query *pg.Node, columnNames
 	if view.Query, err = b.createDefinition(query, nil); err != nil {
 		return nil, nil, err
 	}
+	// A transaction that drops such an index changes its table, and so conflicts with this one.
+	for _, index := range view.Query.ListNamedIndexes() {
+		b.stored.addDependency(schema.GetEntry(index.ID))
+	}
 	object := &catalog.Object{View: view, Dependencies: b.stored.dependencies}
 	if byteCount := len(schema.ExpandViewQuery(object)); byteCount > maxViewQueryBytes && d.Origin == OriginUser {
 		return nil, nil, sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "the view's query has %d bytes, but can have at most %d", byteCount, maxViewQueryBytes)

@@ -121,7 +121,7 @@ ALTER TABLE literals ALTER value TYPE integer
 INSERT INTO literals VALUES (1, 2)
 SELECT count(*) FROM literals
 DROP TABLE literals
-CREATE TABLE literals (id int, value text[]); ALTER TABLE literals ADD CHECK (value @> '{a}'); INSERT INTO literals VALUES (1, '{a}')
+CREATE TABLE literals (id int, value text[]); ALTER TABLE literals ADD CHECK (value[1] = 'a'); INSERT INTO literals VALUES (1, '{a}')
 ALTER TABLE literals ALTER value TYPE varchar[]
 INSERT INTO literals VALUES (1, '{b}')
 SELECT count(*) FROM literals

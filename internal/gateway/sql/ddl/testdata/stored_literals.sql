@@ -60,3 +60,16 @@ CREATE TABLE labeled_leads (state lead_state, label text CHECK (label <> 'won'::
 DROP VIEW lead_flags, lead_totals, lead_counts; DROP TABLE leads
 DROP TYPE lead_state CASCADE
 INSERT INTO labeled_leads VALUES ('won')
+
+-- A view depends on the index that it names.
+CREATE TABLE watched (id int PRIMARY KEY, total int, code int UNIQUE, note int); CREATE INDEX watched_total ON watched (total); CREATE INDEX watched_note ON watched (note)
+CREATE VIEW watched_first AS SELECT 'watched_total'::regclass::text AS name, 'watched_code_key'::regclass::text AS key
+CREATE VIEW watched_second AS TABLE watched_first
+DROP INDEX watched_total
+ALTER TABLE watched DROP total
+ALTER TABLE watched DROP CONSTRAINT watched_code_key
+DROP TABLE watched
+DROP INDEX watched_note; TRUNCATE watched; ALTER INDEX watched_total RENAME TO watched_sum
+TABLE watched_second
+DROP INDEX watched_sum CASCADE
+SELECT count(*) FROM pg_views WHERE viewname LIKE 'watched%'
