@@ -28,6 +28,8 @@ func (c *Command) Resolve(request *storepb.ResolveRequest, mayUseKeyOrder bool) 
 		if owner == nil || owner.resolveIndex == c.logIndex {
 			continue
 		}
+		// The last step may have only small prepares left.
+		hasLargePrepares = hasLargePrepares || owner.resolveIndex != 0
 		owner.resolveIndex = c.logIndex
 		timestamp := resolution.CommitTimestamp
 		if invariant.IsShared() {
