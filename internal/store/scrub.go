@@ -61,7 +61,7 @@ func (s *server) scrub(pace func(byteCount int) error) (damage []error, err erro
 		if file == nil {
 			continue
 		}
-		err := file.ReadAndVerify(func(chunk []byte) error { return pace(len(chunk)) })
+		err := s.files.Scrub(file, func(chunk []byte) error { return pace(len(chunk)) })
 		file.Release()
 		if file.GetDamage() != nil {
 			damage = append(damage, file.GetDamage())

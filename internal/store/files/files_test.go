@@ -144,6 +144,24 @@ func TestRepairKeepsTheReferencesOfTheDamagedFile(t *testing.T) {
 	require.NoError(t, repaired.ReadAndVerify(discard))
 }
 
+func TestScrubFindsADeletedOrReplacedFile(t *testing.T) {
+	for _, isReplaced := range []bool{false, true} {
+		s, peer := newTestStore(t), newTestStore(t)
+		file := s.addFile()
+		require.NoError(t, peer.Prefetch(t.Context(), buildFetch([]*testStore{s}, file)))
+		require.NoError(t, s.Directory.Scrub(file, discard))
+		if path := s.Directory.getPath(file.Checksum); isReplaced {
+			require.NoError(t, s.fs.Rename(s.Directory.getPath(s.addFile().Checksum), path))
+		} else {
+			require.NoError(t, s.fs.Remove(path))
+		}
+		require.Error(t, s.Directory.Scrub(file, discard))
+		require.Error(t, file.GetDamage())
+		require.NoError(t, s.Prefetch(t.Context(), buildFetch([]*testStore{peer}, file)))
+		require.NoError(t, s.Directory.Scrub(s.Directory.Acquire(file.Checksum), discard))
+	}
+}
+
 func TestCopyThatDoesNotFitFailsAndCanResume(t *testing.T) {
 	source, recipient := newTestStore(t), newTestStore(t)
 	request := buildFetch([]*testStore{source}, source.addFile())

@@ -75,6 +75,10 @@ func (c *Copier) sendFile(ctx context.Context, stream *transport.Stream, request
 
 // readChunks passes the whole file, from the device, to consume. It reports a read error as damage.
 func (f *File) readChunks(consume func(chunk []byte) error) error {
+	return f.readChunksFrom(f.Device, consume)
+}
+
+func (f *File) readChunksFrom(source *device.File, consume func(chunk []byte) error) error {
 	if err := f.Err(); err != nil {
 		return err
 	}
@@ -82,7 +86,7 @@ func (f *File) readChunks(consume func(chunk []byte) error) error {
 	defer buffer.Release()
 	for offset := int64(0); offset < f.size; offset += readBytes {
 		piece := buffer.Data[:min(f.size-offset, readBytes)]
-		if count, err := f.Device.ReadAt(piece, offset); count < len(piece) {
+		if count, err := source.ReadAt(piece, offset); count < len(piece) {
 			f.ReportDamage(err)
 			return err
 		}
@@ -97,8 +101,31 @@ func (f *File) readChunks(consume func(chunk []byte) error) error {
 
 // ReadAndVerify passes the whole file, from the device, to consume. It reports a read error or a wrong checksum as damage.
 func (f *File) ReadAndVerify(consume func(chunk []byte) error) error {
+	return f.verifyFrom(f.Device, consume)
+}
+
+// Scrub is ReadAndVerify for what a restart would find under the name of file. Its open descriptor outlasts a deletion or a rename.
+func (d *Directory) Scrub(file *File, consume func(chunk []byte) error) error {
+	path := d.getPath(file.Checksum)
+	info, err := d.fileSystem.Stat(path)
+	if err == nil && info.Size() != file.size {
+		err = fmt.Errorf("%w: %s has %d bytes, expected %d", segment.ErrCorrupt, path, info.Size(), file.size)
+	}
+	if err != nil {
+		file.ReportDamage(err)
+		return err
+	}
+	stored, err := device.OpenIn(d.testFS, path)
+	if err != nil {
+		return err
+	}
+	defer stored.Close()
+	return file.verifyFrom(stored, consume)
+}
+
+func (f *File) verifyFrom(source *device.File, consume func(chunk []byte) error) error {
 	digest := sha256.New()
-	err := f.readChunks(func(chunk []byte) error {
+	err := f.readChunksFrom(source, func(chunk []byte) error {
 		digest.Write(chunk)
 		return consume(chunk)
 	})
