@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/replication"
+	"ordex.invalid/ordex.git/internal/store/reads"
 )
 
 // errRemoved ends a store that was decommissioned and holds no replica any more.
@@ -56,8 +58,24 @@ func (s *server) closeDatabase(cause error) error {
 	groupIDs := s.db.ListGroups()
 	err = errors.Join(err, s.db.Close())
 	if err == nil && len(groupIDs) == 0 {
-		fileSystem, directory := s.config.getFileSystem(), s.config.DataDirectory
-		err = errors.Join(fileSystem.RemoveAll(filepath.Join(directory, logDirectory)), fileSystem.RemoveAll(filepath.Join(directory, databaseDirectory)))
+		err = s.removeStoredData()
 	}
 	return errors.Join(cause, err)
+}
+
+// removeStoredData leaves only the identity at the top of the data directory. It empties each subdirectory, since that can be
+// a symbolic link or a mount point.
+func (s *server) removeStoredData() (err error) {
+	fileSystem := s.config.getFileSystem()
+	for _, name := range []string{filepath.Join(databaseDirectory, segmentDirectory), databaseDirectory, logDirectory, runDirectory} {
+		directory := filepath.Join(s.config.DataDirectory, name)
+		entries, listError := fileSystem.List(directory)
+		if !errors.Is(listError, fs.ErrNotExist) {
+			err = errors.Join(err, listError)
+		}
+		for _, entry := range entries {
+			err = errors.Join(err, fileSystem.RemoveAll(filepath.Join(directory, entry)))
+		}
+	}
+	return errors.Join(err, reads.RemoveSavedKeys(fileSystem, filepath.Join(s.config.DataDirectory, savedKeysFile)))
 }

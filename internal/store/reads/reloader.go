@@ -174,11 +174,15 @@ func writeParts(path string, parts ...[]byte) error {
 func (r *Reloader) DeleteSavedKeys() error {
 	r.saveMutex.Lock()
 	defer r.saveMutex.Unlock()
-	path := r.config.Path
-	if path == "" {
+	if r.config.Path == "" {
 		return nil
 	}
-	return errors.Join(os.RemoveAll(path+temporarySuffix), os.RemoveAll(path), filesync.SyncDirectory(vfs.Default, filepath.Dir(path)))
+	return RemoveSavedKeys(vfs.Default, r.config.Path)
+}
+
+// RemoveSavedKeys durably deletes the keys that a Reloader has saved, or begun to save, at path.
+func RemoveSavedKeys(fileSystem vfs.FS, path string) error {
+	return errors.Join(fileSystem.RemoveAll(path+temporarySuffix), fileSystem.RemoveAll(path), filesync.SyncDirectory(fileSystem, filepath.Dir(path)))
 }
 
 // RecordCopy announces a file that was copied from one of peerAddresses. It does not wait.
