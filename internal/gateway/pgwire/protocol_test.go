@@ -146,6 +146,7 @@ func TestProtocol(t *testing.T) {
 		"a cancel request needs its key":                   testCancelRequest,
 		"a disconnect stops the statement":                 testDisconnect,
 		"a timeout frees a stalled client's query":         testStalledTimeout,
+		"a canceled write waits for its slow client":       testCanceledCommittedResult,
 		"a timeout ends a stalled COPY":                    testStalledCopy,
 		"a broken COPY commits nothing":                    testBrokenCopy,
 		"an oversized message is refused":                  testOversizedMessage,

@@ -249,6 +249,10 @@ func (p *portal) sendResult(maxRowCount int64) error {
 			return p.backend.GetCancellation()
 		}
 		isFull, err := p.client.SendRow(row, p.isCommitted)
+		if isFull && p.isCommitted && ctx.Err() != nil {
+			// The remaining rows must be sent, and an interrupted connection would buffer them all.
+			p.client.SetInterrupted(false)
+		}
 		if isFull {
 			err = p.flushRows()
 		}
