@@ -42,7 +42,7 @@ type distribution struct {
 }
 
 func (d *distribution) Add(value types.Datum) error {
-	const minMergedCount = 1024
+	const minMergedCount = 16
 	if !value.IsNull() {
 		d.entries = append(d.entries, valueCount{value.Clone(), 1})
 		d.valueBytes += len(value.Bytes())

@@ -106,7 +106,7 @@ func (m *stageMemory) grow(ctx context.Context, byteCount int) error {
 	if missingBytes <= 0 {
 		return nil
 	}
-	if b.capacityBytes+missingBytes > b.limitBytes {
+	if b.capacityBytes+missingBytes > b.limitBytes && !b.tryRaiseLimit(missingBytes, byteCount) {
 		return newBudgetError(b.capacityBytes+missingBytes, b.limitBytes)
 	}
 	if err := b.pool.reserveMore(ctx, b.getPriority(missingBytes), missingBytes, b.capacityBytes); err != nil {

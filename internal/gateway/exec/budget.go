@@ -25,6 +25,7 @@ const (
 type budget struct {
 	pool       *MemoryPool
 	limitBytes int
+	lender     BudgetLender
 	// capacityBytes is the output buffer plus the stages' capacities, all of which is reserved in pool.
 	capacityBytes int
 	peakBytes     int
@@ -110,10 +111,23 @@ func (b *budget) getPriority(byteCount int) Priority {
 	return PriorityShortStatement
 }
 
+// tryRaiseLimit borrows what the limit lacks for missingBytes more capacity. It does so only for a wide row, or if replies
+// fill the budget, since sorts and tables can use the temporary file.
+func (b *budget) tryRaiseLimit(missingBytes, rowBytes int) bool {
+	lentBytes := b.capacityBytes + missingBytes - b.limitBytes + capacityStepBytes
+	if b.lender == nil || rowBytes < b.limitBytes/8 && b.usedBytes-b.bufferedBytes < b.limitBytes*7/8 || !b.lender.TryLendBudget(lentBytes) {
+		return false
+	}
+	b.limitBytes += lentBytes
+	b.unbufferedBytes += lentBytes
+	b.workingBytes += lentBytes
+	return true
+}
+
 // close returns the query's memory to the pool.
 func (b *budget) close() {
 	b.pool.Release(b.capacityBytes)
-	b.capacityBytes = 0
+	b.capacityBytes, b.lender = 0, nil
 	b.dropIdleValues(maxPooledIdleBytes)
 }
 

@@ -29,6 +29,8 @@ type Options struct {
 	Pool    *MemoryPool
 	// BudgetBytes limits the memory of the query.
 	BudgetBytes int
+	// BudgetLender, unless nil, can raise that limit for a wide row.
+	BudgetLender BudgetLender
 	// TempDirectory receives the rows that exceed the budget, up to TempFileLimitBytes unless that is negative.
 	TempDirectory      *spill.Directory
 	TempFileLimitBytes int64
@@ -42,6 +44,12 @@ type Options struct {
 	OutputBytes int
 	// WaitObserver may be nil.
 	WaitObserver WaitObserver
+}
+
+// BudgetLender has the part of a statement's budget that its query lacks.
+type BudgetLender interface {
+	// TryLendBudget reports whether the query may have byteCount more bytes until the statement ends.
+	TryLendBudget(byteCount int) bool
 }
 
 // WaitObserver is told when Next blocks on a read, so that the caller can flush the rows it holds.
@@ -126,7 +134,7 @@ func (p *Program) start(ctx context.Context, options Options, storage storage) (
 	if err := q.budget.admit(ctx, options.Pool, options.BudgetBytes, options.OutputBytes); err != nil {
 		return nil, err
 	}
-	q.options = options
+	q.options, q.budget.lender = options, options.BudgetLender
 	q.storage = storage
 	q.context = options.Context
 	q.receivedBytes, q.longestWait = 0, 0

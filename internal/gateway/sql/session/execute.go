@@ -207,7 +207,7 @@ func (p *portal) getQueryOptions(isWriting, isAnalyzed bool) exec.Options {
 	}
 	if isWriting {
 		// The other half is for held rows.
-		options.BudgetBytes /= 2
+		options.BudgetBytes, options.BudgetLender = options.BudgetBytes/2, p
 	} else if !p.isInternal {
 		options.Workers = p.engine.workers
 	}

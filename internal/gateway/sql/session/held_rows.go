@@ -30,6 +30,15 @@ func (p *portal) chargeHeldBytes(byteCount int) error {
 	return p.held.memory.GrowTo(p.getContext(), p.engine.pool, p.held.sizeBytes)
 }
 
+// TryLendBudget implements exec.BudgetLender.
+func (p *portal) TryLendBudget(byteCount int) bool {
+	isAvailable := p.held.sizeBytes+byteCount <= p.settings.Current.MemoryBudgetBytes/2
+	if isAvailable {
+		p.held.sizeBytes += byteCount
+	}
+	return isAvailable
+}
+
 // holdRow appends a copy of row to held.
 func (p *portal) holdRow(row []types.Datum) error {
 	const sliceHeaderBytes = 24
