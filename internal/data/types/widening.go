@@ -1,5 +1,7 @@
 package types
 
+import "math"
+
 // Includes reports whether every value of other is a value of t with the same stored form and order.
 func (t Type) Includes(other Type) bool {
 	switch {
@@ -21,4 +23,38 @@ func (t Type) Includes(other Type) bool {
 		return precision >= otherPrecision && scale == otherScale
 	}
 	return t.Kind != KindInterval && t.modifier >= other.modifier
+}
+
+// Narrow returns a value of a type that includes t as t would store it, or NULL if t cannot hold it.
+func (t Type) Narrow(value Datum) Datum {
+	switch {
+	case value.IsNull() || t.HasUnknownLabel(value):
+		return Null
+	case t.IsArray:
+		elements := AppendElements(nil, value)
+		isChanged := false
+		for index, element := range elements {
+			elements[index] = t.Element().Narrow(element)
+			isChanged = isChanged || !elements[index].IsIdentical(element)
+		}
+		if isChanged {
+			return NewArray(elements)
+		}
+		return value
+	case t.IsInteger():
+		if least, greatest := t.GetIntegerRange(); value.Int() < least || value.Int() > greatest {
+			return Null
+		}
+	case t.Kind == KindFloat4 && !math.IsNaN(value.Float()):
+		rounded := float64(float32(value.Float()))
+		if math.IsInf(rounded, 0) != math.IsInf(value.Float(), 0) {
+			return Null
+		}
+		return NewFloat(rounded)
+	}
+	narrowed, err := t.ApplyModifier(value, false)
+	if err != nil {
+		return Null
+	}
+	return narrowed
 }

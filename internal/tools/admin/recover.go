@@ -201,8 +201,7 @@ func (r *tableRecovery) invalidateForeignKeys(ctx context.Context) error {
 				key := &next.ForeignKeys[index]
 				if parent, found := schema.GetTable(key.ParentName); !key.IsNotValid && (table.IsUnverified || found && parent.IsUnverified) {
 					key.IsNotValid = true
-					statements = append(statements, fmt.Sprintf("ALTER TABLE %s.%s VALIDATE CONSTRAINT %s;",
-						catalog.QuoteName(cmp.Or(table.Schema, "public")), catalog.QuoteName(table.Name), catalog.QuoteName(key.Name)))
+					statements = append(statements, formatAlterTable(table, "VALIDATE CONSTRAINT "+catalog.QuoteName(key.Name)))
 				}
 			}
 			if len(statements) == previousCount {
@@ -232,9 +231,8 @@ func (r *tableRecovery) verifyTable(ctx context.Context, table *catalog.Table) e
 			}
 		}
 	}
-	if r.recovery.HasOutdatedCatalog && len(table.Indexes) > 0 {
-		repair := &indexRepair{tableRecovery: r, table: table, index: table.GetPrimaryIndex()}
-		if err := repair.visitPages(ctx, repair.index, "checking the rows of "+table.GetKey(), repair.conformRows); err != nil {
+	if len(table.Indexes) > 0 {
+		if err := r.repairRows(ctx, table); err != nil {
 			return err
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -165,17 +164,4 @@ func (r *indexRepair) addMissingEntries(ctx context.Context, reader *kv.Reader, 
 		}
 		return err
 	})
-}
-
-// formatRow returns the whole values of row as SQL literals.
-func formatRow(table *catalog.Table, row []types.Datum) string {
-	var literals []string
-	for _, position := range table.ListVisibleColumns() {
-		literal := "NULL"
-		if !row[position].IsNull() {
-			literal = "'" + strings.ReplaceAll(types.FormatText(table.Columns[position].Type, row[position]), "'", "''") + "'"
-		}
-		literals = append(literals, literal)
-	}
-	return "(" + strings.Join(literals, ", ") + ")"
 }

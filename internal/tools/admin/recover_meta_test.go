@@ -3,6 +3,7 @@ package admin_test
 import (
 	"context"
 	"os/exec"
+	"regexp"
 	"testing"
 	"time"
 
@@ -99,4 +100,45 @@ func TestUnverifiedTableRefusesSchemaChanges(t *testing.T) {
 	}
 	f.runRecovery(f.planRecovery())
 	f.execute("ALTER TABLE people ADD COLUMN credit bigint")
+}
+
+func TestRecoveryKeepsRowsThatFollowLostSchemaChanges(t *testing.T) {
+	f := newMetaLossFixture(t, 3, "--disable-balancer")
+	f.execute(`CREATE TYPE state AS ENUM ('open');
+		CREATE TABLE orders (id int PRIMARY KEY, fax text NOT NULL UNIQUE, number int GENERATED ALWAYS AS IDENTITY, state state NOT NULL,
+			price int CONSTRAINT is_positive CHECK (price > 0), code varchar(3), counts smallint[], weight real, total numeric(4, 1));
+		CREATE INDEX ON orders (code);
+		ALTER TABLE orders REPLICA IDENTITY USING INDEX orders_fax_key;
+		INSERT INTO orders (id, fax, state, price, code, counts, weight, total) SELECT n, n, 'open', 1, 'abc', '{1}', 0.1, 1 FROM generate_series(1, 2) n`)
+	f.stopMetaSurvivor()
+	for _, statement := range []string{
+		"ALTER TABLE orders DROP COLUMN IF EXISTS fax, DROP COLUMN IF EXISTS number, DROP CONSTRAINT IF EXISTS is_positive",
+		"ALTER TABLE orders ALTER id TYPE bigint, ALTER code TYPE text, ALTER counts TYPE int[], ALTER weight TYPE float8, ALTER total TYPE numeric",
+		"ALTER TYPE state ADD VALUE IF NOT EXISTS 'sent'",
+		"INSERT INTO orders (id, state) VALUES (5000000000, 'open') ON CONFLICT DO NOTHING",
+		"UPDATE orders SET state = 'sent', price = -1, code = 'abcdef', counts = '{1,70000}', weight = 1e300, total = 1.25 WHERE id = 2",
+		// The second write resolves the intents of the first, so those rows survive.
+		"UPDATE orders SET price = price WHERE id > 1",
+	} {
+		f.executeWithRetries(statement)
+	}
+	plan, _ := f.loseMetaQuorum()
+	output := f.runRecovery(plan)
+	assert.Contains(t, output, "Deleting a row of orders that needs a lost change of type: ('5000000000', ")
+	assert.Contains(t, output, "('2', NULL, NULL, <lost label>, '-1', 'abcdef', '{1,70000}', '1e+300', '1.25')")
+	f.executeWithRetries("SELECT count(*) FROM orders")
+	var rows string
+	require.NoError(t, f.connection.QueryRow(t.Context(),
+		"SELECT string_agg(concat_ws('|', id, fax, number, state, price, code, counts, weight, total), ' ' ORDER BY id) FROM orders").Scan(&rows))
+	assert.Equal(t, "1|1|1|open|1|abc|{1}|0.1|1.0 2|-1|{1,NULL}|1.3", rows)
+	assert.Equal(t, 1, f.queryInteger("SELECT count(*) FROM information_schema.columns WHERE table_name = 'orders' AND is_nullable = 'NO'"))
+	assert.Equal(t, 1, f.queryInteger("SELECT count(*) FROM pg_constraint WHERE conname = 'is_positive' AND NOT convalidated"))
+	f.requireConsistent()
+
+	f.executeWithRetries("UPDATE orders SET fax = '2', number = DEFAULT, state = 'open', price = 1 WHERE id = 2")
+	statements := regexp.MustCompile("ALTER TABLE .*;").FindAllString(output, -1)
+	assert.Len(t, statements, 5)
+	for _, statement := range statements {
+		f.executeWithRetries(statement)
+	}
 }

@@ -57,7 +57,9 @@ type GroupLoss struct {
 	// A restarted replica applies its log only after a commit, so with UnappliedEntryCount the other figures overstate the loss.
 	MissingEntryCount, UnappliedEntryCount uint64
 	// These are not set beside a MetaLoss.
-	TableNames                  []string
+	TableNames []string
+	// EmptyTableNames lists those of which the replica has no row.
+	EmptyTableNames             []string
 	RangeCount, EmptyRangeCount int
 }
 
@@ -187,12 +189,18 @@ func (c *Client) inspectGroups(ctx context.Context, plan *RecoveryPlan, view *fe
 func (c *Client) inspectSurvivor(ctx context.Context, view *feed.View, loss *GroupLoss) (newestTimestamp uint64, err error) {
 	request, reply := &storepb.InspectRequest{GroupId: loss.Survivor.GroupId}, &storepb.InspectReply{}
 	hasTable := map[string]bool{}
+	// rowSpans has, by table name, the indexes in request.Spans of the ranges of its primary index.
+	rowSpans := map[string][]int{}
 	for current := range view.Ranges.All() {
 		if current.GroupID != request.GroupId {
 			continue
 		}
-		if name := view.Catalog.GetTable(view.Catalog.FindTableID(encoding.GetIndexID(current.Start))).GetName(); name != "" {
-			hasTable[name] = true
+		indexID := encoding.GetIndexID(current.Start)
+		if table := view.Catalog.GetTable(view.Catalog.FindTableID(indexID)); table.GetName() != "" {
+			hasTable[table.Name] = true
+			if table.Indexes[0].Id == indexID {
+				rowSpans[table.Name] = append(rowSpans[table.Name], len(request.Spans))
+			}
 			request.Spans = append(request.Spans, &storepb.Span{Start: current.Start, End: current.End})
 		}
 	}
@@ -202,6 +210,11 @@ func (c *Client) inspectSurvivor(ctx context.Context, view *feed.View, loss *Gro
 		return 0, fmt.Errorf("inspect group %d on store %d: %w", request.GroupId, loss.StoreID, err)
 	}
 	loss.ResolvedTimestamp, loss.TableNames, loss.RangeCount = reply.ResolvedTimestamp, slices.Sorted(maps.Keys(hasTable)), len(request.Spans)
+	for _, name := range slices.Sorted(maps.Keys(rowSpans)) {
+		if !slices.ContainsFunc(rowSpans[name], func(index int) bool { return index < len(reply.FirstKeys) && len(reply.FirstKeys[index]) > 0 }) {
+			loss.EmptyTableNames = append(loss.EmptyTableNames, name)
+		}
+	}
 	loss.EmptyRangeCount = len(slices.DeleteFunc(reply.FirstKeys, func(key []byte) bool { return len(key) > 0 }))
 	loss.UnappliedEntryCount = loss.Survivor.Index - min(reply.Outcome.Index, loss.Survivor.Index)
 	return reply.NewestTimestamp, nil
@@ -217,14 +230,19 @@ func (p *RecoveryPlan) WriteText(output io.Writer) {
 		fmt.Fprintf(output, ". The highest that a running store has seen is %d.\n", meta.NewestTimestamp)
 		fmt.Fprintln(output, "  Later transactions may be lost, wholly or in part, in any table.")
 		fmt.Fprintln(output, "  Later schema changes and imports are lost, and possibly all rows of the tables that they created or replaced.")
-		fmt.Fprintln(output, "  Rows with a NULL or an enum label that only such a change permitted are printed and deleted.")
+		fmt.Fprintln(output, "  Values that only such a change permitted are printed, and rounded or set to NULL. If one is in a primary key, its row is deleted.")
 	}
 	for _, loss := range p.Groups {
 		fmt.Fprintf(output, "Group %d would continue from store %d, which has %d log entries and lacks at least %d.\n",
 			loss.Survivor.GroupId, loss.StoreID, loss.Survivor.Index, loss.MissingEntryCount)
 		fmt.Fprintf(output, "  Its part of the transactions after timestamp %d may be lost, and what was imported or moved into it since.\n", loss.ResolvedTimestamp)
+		fmt.Fprintln(output, "  So may its older rows of a table that a later schema change rewrote, such as ALTER COLUMN TYPE or ADD PRIMARY KEY.")
 		if loss.RangeCount > 0 {
 			fmt.Fprintf(output, "  It has %d ranges of the tables %s.\n", loss.RangeCount, strings.Join(loss.TableNames, ", "))
+		}
+		if len(loss.EmptyTableNames) > 0 {
+			fmt.Fprintf(output, "  The store has no row in its ranges of %s. If those had rows, only the missing disks or a backup have them.\n",
+				strings.Join(loss.EmptyTableNames, ", "))
 		}
 		if loss.UnappliedEntryCount > 0 {
 			fmt.Fprintf(output, "  The store keeps more than that: it has yet to apply %d of its entries.\n", loss.UnappliedEntryCount)
@@ -243,5 +261,6 @@ func (p *RecoveryPlan) WriteText(output io.Writer) {
 	}
 	if !p.IsEmpty() {
 		fmt.Fprintln(output, "Open transactions, jobs and replication slots fail. Of rows that then share a unique key, all but one are printed and deleted.")
+		fmt.Fprintln(output, "NOT NULL constraints that rows then violate are dropped, and such CHECK constraints become NOT VALID.")
 	}
 }

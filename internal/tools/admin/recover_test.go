@@ -70,9 +70,11 @@ func TestRecoverContinuesFromALaggingStore(t *testing.T) {
 	f := newFixtureWith(t, cluster.Options{MetaCount: 1, Flags: map[cluster.Role][]string{cluster.RoleMeta: {"--disable-balancer"}}})
 	survivor, lost := f.cluster.Stores[0], f.cluster.Stores[1:]
 	f.execute("CREATE TABLE parts (item bigint PRIMARY KEY REFERENCES items)")
+	f.execute("CREATE TABLE rewritten (id int PRIMARY KEY, amount int); INSERT INTO rewritten VALUES (1, 1)")
 	require.NoError(t, f.Split(t.Context(), "items", 4, nil))
 	f.requireConsistent()
 	survivor.Terminate()
+	f.executeWithRetries("ALTER TABLE rewritten ALTER amount TYPE numeric")
 	f.executeWithRetries("UPDATE items SET owner = -1 WHERE id < 100")
 	require.NoError(t, f.Scatter(t.Context(), "items", nil))
 	lostPaths := []string{f.replaceDirectory(lost[0], ""), f.replaceDirectory(lost[1], "")}
@@ -84,6 +86,9 @@ func TestRecoverContinuesFromALaggingStore(t *testing.T) {
 		return len(plan.Groups) == 3
 	}, testTimeout, 100*time.Millisecond)
 	assert.Contains(t, plan.Groups[0].TableNames, "items")
+	var report strings.Builder
+	plan.WriteText(&report)
+	assert.Regexp(t, "a later schema change rewrote(.|\n)*has no row in its ranges of .*rewritten", report.String())
 	require.NoError(t, f.BeginRecovery(t.Context(), plan))
 	for _, statement := range []string{"SELECT count(*) FROM items", "INSERT INTO items VALUES (-1, 0, '')"} {
 		_, err := f.connection.Exec(t.Context(), statement)
@@ -155,8 +160,9 @@ func TestRecoverContinuesFromALaggingMetaMember(t *testing.T) {
 	assert.Greater(t, plan.Meta.NewestTimestamp, plan.Meta.Timestamp)
 	f.runRecovery(plan)
 	f.executeWithRetries("ALTER TABLE altered ADD COLUMN IF NOT EXISTS added bigint")
-	assert.Equal(t, 1, f.queryInteger("SELECT sum(id + coalesce(added, 0))::bigint FROM altered"))
-	assert.Equal(t, 1, f.queryInteger("SELECT count(*) FROM altered WHERE amount IN (1, 3, 4)"))
+	assert.Equal(t, 1+2+3+4, f.queryInteger("SELECT sum(id + coalesce(added, 0))::bigint FROM altered"))
+	assert.Equal(t, 3, f.queryInteger("SELECT count(*) FROM altered WHERE amount IN (1, 3, 4)"))
+	assert.Equal(t, 2, f.queryInteger("SELECT (count(one) + count(many))::bigint FROM altered"))
 	f.executeWithRetries("DROP TABLE IF EXISTS altered")
 	f.requireConsistent()
 	f.requireIntact()
@@ -199,4 +205,17 @@ func (f *fixture) readRows(tableName string) []admin.KeyValue {
 	rows, err := f.ReadRows(f.t.Context(), tableName)
 	require.NoError(f.t, err)
 	return rows
+}
+
+func TestRecoveryOfAGroupRelaxesConstraintsThatItsOlderRowsViolate(t *testing.T) {
+	f := newFixture(t, "--disable-balancer")
+	f.execute("CREATE TABLE prices (id int PRIMARY KEY, price int, unit text); INSERT INTO prices VALUES (1, -1, NULL)")
+	before := f.readRows("prices")
+	f.execute("UPDATE prices SET price = 1, unit = 'kg'")
+	f.execute("ALTER TABLE prices ADD CONSTRAINT is_positive CHECK (price > 0), ADD CONSTRAINT is_low CHECK (price < 9), ALTER unit SET NOT NULL")
+	output, err := f.RestoreRowsAndRepair(t.Context(), "prices", before)
+	require.NoError(t, err)
+	assert.Contains(t, output, "ALTER TABLE public.prices ALTER COLUMN unit SET NOT NULL;\n  ALTER TABLE public.prices VALIDATE CONSTRAINT is_positive;\n")
+	assert.Equal(t, 1, f.queryInteger("SELECT count(*) FROM prices WHERE unit IS NULL AND price < 0"))
+	assert.Equal(t, 1, f.queryInteger("SELECT count(*) FROM pg_constraint WHERE conname IN ('is_low', 'is_positive') AND convalidated"))
 }
