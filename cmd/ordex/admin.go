@@ -186,13 +186,16 @@ func newPromoteCommand(target *adminTarget) *cobra.Command {
 }
 
 func newRecoverCommand(target *adminTarget) *cobra.Command {
-	var isConfirmed bool
+	var isConfirmed, abandonsGroups bool
 	command := target.newCommand("recover", "Report what a lost quorum of a group or of meta has cost, and with --confirm continue without it",
 		func(command *cobra.Command, client *admin.Client, _ []string) error {
 			output := command.OutOrStdout()
 			plan, err := client.PlanRecovery(command.Context())
 			if err != nil {
 				return err
+			}
+			if abandonsGroups {
+				plan.AbandonUnreachableGroups()
 			}
 			plan.WriteText(output)
 			switch {
@@ -213,5 +216,6 @@ func newRecoverCommand(target *adminTarget) *cobra.Command {
 			return nil
 		})
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "accept the reported loss, which the return of the missing disks does not undo")
+	command.Flags().BoolVar(&abandonsGroups, "abandon-groups", false, "continue the groups of which no replica answers without their rows")
 	return command
 }

@@ -34,6 +34,10 @@ func (r *groupRemover) dropDrainedGroups(ctx context.Context, _ time.Time) error
 	if len(groups) == 0 {
 		return nil
 	}
-	slog.Info("dropping drained groups", "group_count", len(groups))
-	return r.leader.propose(ctx, metapb.MethodPutGroups, &metapb.PutGroupsCommand{Groups: machine.BuildDroppedRecords(groups)}, nil)
+	records := machine.BuildDroppedRecords(groups)
+	if len(records) == 0 {
+		return nil
+	}
+	slog.Info("dropping drained groups", "group_count", len(records))
+	return r.leader.propose(ctx, metapb.MethodPutGroups, &metapb.PutGroupsCommand{Groups: records}, nil)
 }

@@ -7,8 +7,12 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"ordex.invalid/ordex.git/internal/api/commitclock"
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/meta/placement"
 	"ordex.invalid/ordex.git/internal/replication"
 )
 
@@ -59,7 +63,7 @@ func (l *leader) beginRecovery(ctx context.Context, request *metapb.BeginRecover
 		if group := topology.GetGroup(loss.Survivor.GetGroupId()); group != nil {
 			inspections.Go(func() {
 				found := l.findSurvivors(ctx, group.Id, slices.Concat(group.StoreIds, group.TargetStoreIds))
-				if found.Position != (directory{l.server}).GetRequiredPosition(group.Id) {
+				if loss.IsAbandoned && len(found.Replicas) == 0 || !loss.IsAbandoned && found.Position != (directory{l.server}).GetRequiredPosition(group.Id) {
 					confirmed[index] = loss
 				}
 			})
@@ -67,7 +71,36 @@ func (l *leader) beginRecovery(ctx context.Context, request *metapb.BeginRecover
 	}
 	inspections.Wait()
 	confirmed = slices.DeleteFunc(confirmed, func(loss *metapb.GroupLoss) bool { return loss == nil })
-	return &metapb.Empty{}, l.propose(ctx, metapb.MethodBeginRecovery, &metapb.BeginRecoveryCommand{Losses: confirmed}, nil)
+	if err := l.propose(ctx, metapb.MethodBeginRecovery, &metapb.BeginRecoveryCommand{Losses: confirmed}, nil); err != nil {
+		return nil, err
+	}
+	for _, loss := range confirmed {
+		if loss.IsAbandoned && proto.Equal(l.machine.GetRecovery().FindSurvivor(loss.Survivor.GroupId), loss.Survivor) {
+			if err := l.assignLiveStores(ctx, loss.Survivor.GroupId); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return &metapb.Empty{}, nil
+}
+
+// assignLiveStores replaces the stores of an abandoned group, which placement does not repair since none has a replica to copy.
+func (l *leader) assignLiveStores(ctx context.Context, groupID uint32) error {
+	topology := l.machine.GetView().Topology
+	record := proto.CloneOf(topology.GetGroup(groupID).GroupRecord)
+	record.Version, record.StoreIds, record.TargetStoreIds = record.Version+1, nil, nil
+	for _, store := range topology.ListStores() {
+		if store.Live && store.Membership == metapb.Membership_MEMBERSHIP_ACTIVE && len(record.StoreIds) < placement.ReplicaCount {
+			record.StoreIds = append(record.StoreIds, store.Id)
+		}
+	}
+	if len(record.StoreIds) < placement.ReplicaCount {
+		return fmt.Errorf("group %d needs %d live stores, but the cluster has %d", groupID, placement.ReplicaCount, len(record.StoreIds))
+	}
+	if l.propose(ctx, metapb.MethodPutGroups, &metapb.PutGroupsCommand{Groups: []*replicationpb.GroupRecord{record}}, nil) != nil {
+		return metapb.ErrRetry // Placement can change the record too.
+	}
+	return nil
 }
 
 func (s *server) findSurvivors(ctx context.Context, groupID uint32, storeIDs []uint32) replication.Survivors {

@@ -127,9 +127,33 @@ func (s *storeSurvey) listHolders(topology *feed.Topology) map[uint32][]uint32 {
 	return holders
 }
 
+// listReportingStoreIDs returns the stores that have sent a heartbeat.
+func (s *storeSurvey) listReportingStoreIDs() []uint32 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Sorted(maps.Keys(s.reports))
+}
+
+// listDroppedGroupIDs returns the groups that the stores know to have been dropped, as of a lost timestamp.
+func (s *storeSurvey) listDroppedGroupIDs(ctx context.Context, view *feed.View, storeIDs []uint32) []uint32 {
+	lists := make([][]uint32, len(storeIDs))
+	var inspections sync.WaitGroup
+	for index, storeID := range storeIDs {
+		inspections.Go(func() {
+			if dropped := s.inspectReplica(ctx, view.Topology.GetStore(storeID).Address, 0).GetDroppedGroups(); dropped.GetTimestamp() > view.Timestamp {
+				lists[index] = dropped.GroupIds
+			}
+		})
+	}
+	inspections.Wait()
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
+}
+
 // buildCommand closes every group, with a record that its replicas accept.
 func (s *storeSurvey) buildCommand(ctx context.Context) *metapb.BeginRecoveryCommand {
+	reportingIDs := s.listReportingStoreIDs()
 	view := s.machine.GetView()
+	droppedIDs := s.listDroppedGroupIDs(ctx, &view, reportingIDs)
 	command := &metapb.BeginRecoveryCommand{NewestTimestamp: view.Timestamp}
 	var inspections errgroup.Group
 	inspections.SetLimit(concurrentInspectionCount)
@@ -141,20 +165,21 @@ func (s *storeSurvey) buildCommand(ctx context.Context) *metapb.BeginRecoveryCom
 				// The loss of a group's entries needs its own confirmation.
 				found.Position = directory{s.server}.GetRequiredPosition(groupID)
 				applied = s.inspectReplica(ctx, found.Replicas[0].Node.Address, groupID)
+			} else if slices.Contains(droppedIDs, groupID) {
+				// It owned no key in the end, so it continues as an empty group, with the ranges that the search finds empty.
+				found.Position, storeIDs = replication.Position{}, nil
 			}
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			command.NewestTimestamp = max(command.NewestTimestamp, applied.GetNewestTimestamp())
-			command.Groups = append(command.Groups, buildSurveyedRecord(view.Topology, groupID, storeIDs, found.Replicas))
+			command.Groups = append(command.Groups, buildSurveyedRecord(view.Topology, groupID, slices.Concat(storeIDs, reportingIDs), found.Replicas))
 			command.Losses = append(command.Losses, &metapb.GroupLoss{Survivor: &metapb.Position{GroupId: groupID, Term: found.Position.Term, Index: found.Position.Index}})
-			if len(found.Replicas) > 0 {
-				command.SearchedGroupIds = append(command.SearchedGroupIds, groupID)
-			}
+			command.SearchedGroupIds = append(command.SearchedGroupIds, groupID)
 			return nil
 		})
 	}
 	_ = inspections.Wait() // None fails.
-	lastGroupID := uint32(len(view.Topology.Groups))
+	lastGroupID := slices.Max(append(droppedIDs, uint32(len(view.Topology.Groups))))
 	for _, record := range command.Groups {
 		lastGroupID = max(lastGroupID, record.Id)
 	}
@@ -163,8 +188,8 @@ func (s *storeSurvey) buildCommand(ctx context.Context) *metapb.BeginRecoveryCom
 	return command
 }
 
-// buildSurveyedRecord names the stores with the best replicas, then others of holderIDs, and then any live ones.
-func buildSurveyedRecord(topology *feed.Topology, groupID uint32, holderIDs []uint32, replicas []replication.Response) *replicationpb.GroupRecord {
+// buildSurveyedRecord names the stores with the best replicas, and then others of storeIDs.
+func buildSurveyedRecord(topology *feed.Topology, groupID uint32, storeIDs []uint32, replicas []replication.Response) *replicationpb.GroupRecord {
 	record := &replicationpb.GroupRecord{Id: groupID}
 	if known := topology.GetGroup(groupID); known != nil {
 		record.Version, record.Epoch = known.Version, known.Epoch
@@ -177,13 +202,7 @@ func buildSurveyedRecord(topology *feed.Topology, groupID uint32, holderIDs []ui
 	// A replica that does not answer may be ahead of these.
 	record.Version += state.LostVersionCount
 	record.Epoch = replication.SurveyGroup(replicas, record.Epoch).Epoch + state.LostVersionCount
-	candidateIDs = append(candidateIDs, holderIDs...)
-	for _, store := range topology.ListStores() {
-		if store.Live {
-			candidateIDs = append(candidateIDs, store.Id)
-		}
-	}
-	for _, storeID := range candidateIDs {
+	for _, storeID := range append(candidateIDs, storeIDs...) {
 		if len(record.StoreIds) < placement.ReplicaCount && !slices.Contains(record.StoreIds, storeID) {
 			record.StoreIds = append(record.StoreIds, storeID)
 		}

@@ -170,6 +170,11 @@ func (l *leader) recordHeartbeat(_ context.Context, request *metapb.HeartbeatReq
 		Capture:             l.machine.GetCaptureSettings(),
 		RowLimits:           l.stores.rowLimits.Load(),
 	}
+	for _, group := range view.Topology.Groups {
+		if group != nil && group.IsDropped {
+			reply.DroppedGroupIds = append(reply.DroppedGroupIds, group.Id)
+		}
+	}
 	reply.IsBypassed = !l.stores.isLive(view.Topology, store.Id, time.Now())
 	if request.IsStalled {
 		l.supervisor.HandleStalledReport(store.Id, request.Replicas)

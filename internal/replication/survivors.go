@@ -15,6 +15,8 @@ type Survivors struct {
 	// Position is the best from which the group can be re-formed. It is the required one if a replica holds that, or if only
 	// nodes that do not answer can have entries.
 	Position Position
+	// IsComplete means that every node has answered.
+	IsComplete bool
 }
 
 // FindSurvivors inspects a group on nodes. It changes nothing.
@@ -24,7 +26,7 @@ func (c *Coordinator) FindSurvivors(ctx context.Context, groupID uint32, require
 	isComplete := len(responses) == len(nodes)
 	found := Survivors{
 		Replicas: slices.DeleteFunc(responses, func(response Response) bool { return response.State.GetLast().GetIndex() == 0 }),
-		Position: required,
+		Position: required, IsComplete: isComplete,
 	}
 	slices.SortStableFunc(found.Replicas, func(a, b Response) int {
 		first, second := a.State.GetLast(), b.State.GetLast()

@@ -36,6 +36,8 @@ func (s *server) runHeartbeats(ctx context.Context) error {
 	watermarks := make(chan *storepb.CollectGarbageRequest, 1)
 	s.tasks.Go(func() { s.runMaintenance(ctx, watermarks) })
 	s.tasks.Go(func() { s.runVolumeProbes(ctx) })
+	replies := make(chan *metapb.HeartbeatReply, 1)
+	s.tasks.Go(func() { s.recordDroppedGroups(ctx, replies) })
 	sizes, bypass := map[uint32]groupSize{}, bypassTimer{lastLiveTime: time.Now()}
 	for {
 		isDue := time.After(wait.GetAlignedDelay(metapb.HeartbeatInterval))
@@ -53,6 +55,10 @@ func (s *server) runHeartbeats(ctx context.Context) error {
 			s.superviseBulkCalls(bypass.recordReply(reply.IsBypassed, s.host.IsStalled()))
 			select {
 			case watermarks <- &storepb.CollectGarbageRequest{GcWatermark: reply.GcWatermark, UnpublishedIndexIds: reply.UnpublishedIndexIds}:
+			default:
+			}
+			select {
+			case replies <- reply:
 			default:
 			}
 		}

@@ -16,6 +16,9 @@ func (s *server) registerRecoveryHandlers() {
 
 func (s *server) inspectReplica(_ context.Context, request *storepb.InspectRequest) (*storepb.InspectReply, error) {
 	reply := &storepb.InspectReply{Outcome: &storepb.Outcome{Code: storepb.Code_CODE_NOT_LEADER}, Zone: s.config.Zone}
+	if request.GroupId == 0 {
+		reply.DroppedGroups = s.readDroppedGroups()
+	}
 	replica, group := s.host.GetReplica(request.GroupId), s.engine.GetGroup(request.GroupId)
 	if replica == nil || group == nil {
 		return reply, nil

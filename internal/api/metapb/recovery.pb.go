@@ -43,9 +43,11 @@ type Recovery struct {
 	// has_outdated_catalog means that stores may have rows from after a lost schema change.
 	HasOutdatedCatalog bool `protobuf:"varint,9,opt,name=has_outdated_catalog,json=hasOutdatedCatalog,proto3" json:"has_outdated_catalog,omitempty"`
 	// min_job_id exceeds the IDs of lost jobs. From cluster version 5 on.
-	MinJobId      uint64 `protobuf:"varint,10,opt,name=min_job_id,json=minJobId,proto3" json:"min_job_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinJobId uint64 `protobuf:"varint,10,opt,name=min_job_id,json=minJobId,proto3" json:"min_job_id,omitempty"`
+	// known_timestamp is meta's last before its loss, while groups are searched for that. From cluster version 5 on.
+	KnownTimestamp uint64 `protobuf:"varint,11,opt,name=known_timestamp,json=knownTimestamp,proto3" json:"known_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -148,12 +150,21 @@ func (x *Recovery) GetMinJobId() uint64 {
 	return 0
 }
 
+func (x *Recovery) GetKnownTimestamp() uint64 {
+	if x != nil {
+		return x.KnownTimestamp
+	}
+	return 0
+}
+
 // GroupLoss replaces the required position of a group. It applies only while that has not changed.
 type GroupLoss struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Required *Position              `protobuf:"bytes,1,opt,name=required,proto3" json:"required,omitempty"`
 	// survivor equals required if only meta has lost entries.
-	Survivor      *Position `protobuf:"bytes,2,opt,name=survivor,proto3" json:"survivor,omitempty"`
+	Survivor *Position `protobuf:"bytes,2,opt,name=survivor,proto3" json:"survivor,omitempty"`
+	// is_abandoned asks meta's leader to continue a group of which no replica answers, without its keys, on live stores.
+	IsAbandoned   bool `protobuf:"varint,3,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +211,13 @@ func (x *GroupLoss) GetSurvivor() *Position {
 		return x.Survivor
 	}
 	return nil
+}
+
+func (x *GroupLoss) GetIsAbandoned() bool {
+	if x != nil {
+		return x.IsAbandoned
+	}
+	return false
 }
 
 // BeginRecoveryCommand closes groups. The fields after losses are set exactly if meta is behind.
@@ -283,8 +301,10 @@ type AdvanceRecoveryCommand struct {
 	Reopened             *Position `protobuf:"bytes,4,opt,name=reopened,proto3" json:"reopened,omitempty"`
 	HasAdvancedSequences bool      `protobuf:"varint,5,opt,name=has_advanced_sequences,json=hasAdvancedSequences,proto3" json:"has_advanced_sequences,omitempty"`
 	VerifiedTableIds     []uint32  `protobuf:"varint,6,rep,packed,name=verified_table_ids,json=verifiedTableIds,proto3" json:"verified_table_ids,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// unmoved_group_ids leave the search, since no lost move concerns them. From cluster version 5 on.
+	UnmovedGroupIds []uint32 `protobuf:"varint,7,rep,packed,name=unmoved_group_ids,json=unmovedGroupIds,proto3" json:"unmoved_group_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AdvanceRecoveryCommand) Reset() {
@@ -355,6 +375,13 @@ func (x *AdvanceRecoveryCommand) GetHasAdvancedSequences() bool {
 func (x *AdvanceRecoveryCommand) GetVerifiedTableIds() []uint32 {
 	if x != nil {
 		return x.VerifiedTableIds
+	}
+	return nil
+}
+
+func (x *AdvanceRecoveryCommand) GetUnmovedGroupIds() []uint32 {
+	if x != nil {
+		return x.UnmovedGroupIds
 	}
 	return nil
 }
@@ -466,7 +493,7 @@ var File_internal_api_metapb_recovery_proto protoreflect.FileDescriptor
 const file_internal_api_metapb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/api/metapb/recovery.proto\x12\n" +
-	"ordex.meta\x1a!internal/api/metapb/records.proto\x1a*internal/api/replicationpb/placement.proto\"\xb8\x03\n" +
+	"ordex.meta\x1a!internal/api/metapb/records.proto\x1a*internal/api/replicationpb/placement.proto\"\xe1\x03\n" +
 	"\bRecovery\x12$\n" +
 	"\x0eis_meta_behind\x18\x01 \x01(\bR\fisMetaBehind\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x1e\n" +
@@ -479,15 +506,17 @@ const file_internal_api_metapb_recovery_proto_rawDesc = "" +
 	"\x14has_outdated_catalog\x18\t \x01(\bR\x12hasOutdatedCatalog\x12\x1c\n" +
 	"\n" +
 	"min_job_id\x18\n" +
-	" \x01(\x04R\bminJobId\"o\n" +
+	" \x01(\x04R\bminJobId\x12'\n" +
+	"\x0fknown_timestamp\x18\v \x01(\x04R\x0eknownTimestamp\"\x92\x01\n" +
 	"\tGroupLoss\x120\n" +
 	"\brequired\x18\x01 \x01(\v2\x14.ordex.meta.PositionR\brequired\x120\n" +
-	"\bsurvivor\x18\x02 \x01(\v2\x14.ordex.meta.PositionR\bsurvivor\"\xd6\x01\n" +
+	"\bsurvivor\x18\x02 \x01(\v2\x14.ordex.meta.PositionR\bsurvivor\x12!\n" +
+	"\fis_abandoned\x18\x03 \x01(\bR\visAbandoned\"\xd6\x01\n" +
 	"\x14BeginRecoveryCommand\x12-\n" +
 	"\x06losses\x18\x01 \x03(\v2\x15.ordex.meta.GroupLossR\x06losses\x126\n" +
 	"\x06groups\x18\x02 \x03(\v2\x1e.ordex.replication.GroupRecordR\x06groups\x12,\n" +
 	"\x12searched_group_ids\x18\x03 \x03(\rR\x10searchedGroupIds\x12)\n" +
-	"\x10newest_timestamp\x18\x04 \x01(\x04R\x0fnewestTimestamp\"\x8e\x02\n" +
+	"\x10newest_timestamp\x18\x04 \x01(\x04R\x0fnewestTimestamp\"\xba\x02\n" +
 	"\x16AdvanceRecoveryCommand\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1f\n" +
 	"\vends_search\x18\x02 \x01(\bR\n" +
@@ -496,7 +525,8 @@ const file_internal_api_metapb_recovery_proto_rawDesc = "" +
 	"rangeEdits\x120\n" +
 	"\breopened\x18\x04 \x01(\v2\x14.ordex.meta.PositionR\breopened\x124\n" +
 	"\x16has_advanced_sequences\x18\x05 \x01(\bR\x14hasAdvancedSequences\x12,\n" +
-	"\x12verified_table_ids\x18\x06 \x03(\rR\x10verifiedTableIds\"\xe6\x02\n" +
+	"\x12verified_table_ids\x18\x06 \x03(\rR\x10verifiedTableIds\x12*\n" +
+	"\x11unmoved_group_ids\x18\a \x03(\rR\x0funmovedGroupIds\"\xe6\x02\n" +
 	"\rMemberPreview\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12(\n" +
 	"\x10last_commit_time\x18\x02 \x01(\x03R\x0elastCommitTime\x12'\n" +

@@ -1131,10 +1131,12 @@ type HeartbeatReply struct {
 	// is_bypassed means that the store is stalled, and each of its groups has a replica that is not.
 	IsBypassed bool `protobuf:"varint,17,opt,name=is_bypassed,json=isBypassed,proto3" json:"is_bypassed,omitempty"`
 	// capture is absent until the cluster has had a slot. From cluster version 4 on.
-	Capture       *storepb.CaptureSettings `protobuf:"bytes,60,opt,name=capture,proto3" json:"capture,omitempty"`
-	RowLimits     *RowLimits               `protobuf:"bytes,30,opt,name=row_limits,json=rowLimits,proto3" json:"row_limits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Capture   *storepb.CaptureSettings `protobuf:"bytes,60,opt,name=capture,proto3" json:"capture,omitempty"`
+	RowLimits *RowLimits               `protobuf:"bytes,30,opt,name=row_limits,json=rowLimits,proto3" json:"row_limits,omitempty"`
+	// dropped_group_ids is complete at timestamp. A store keeps it for a recovery of meta.
+	DroppedGroupIds []uint32 `protobuf:"varint,31,rep,packed,name=dropped_group_ids,json=droppedGroupIds,proto3" json:"dropped_group_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HeartbeatReply) Reset() {
@@ -1233,6 +1235,13 @@ func (x *HeartbeatReply) GetCapture() *storepb.CaptureSettings {
 func (x *HeartbeatReply) GetRowLimits() *RowLimits {
 	if x != nil {
 		return x.RowLimits
+	}
+	return nil
+}
+
+func (x *HeartbeatReply) GetDroppedGroupIds() []uint32 {
+	if x != nil {
+		return x.DroppedGroupIds
 	}
 	return nil
 }
@@ -2174,7 +2183,7 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\n" +
 	"is_stalled\x18\x0e \x01(\bR\tisStalled\x124\n" +
 	"\n" +
-	"row_limits\x18\x1e \x01(\v2\x15.ordex.meta.RowLimitsR\trowLimits\"\xea\x03\n" +
+	"row_limits\x18\x1e \x01(\v2\x15.ordex.meta.RowLimitsR\trowLimits\"\x96\x04\n" +
 	"\x0eHeartbeatReply\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12!\n" +
 	"\fgc_watermark\x18\x02 \x01(\x04R\vgcWatermark\x126\n" +
@@ -2190,7 +2199,8 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"isBypassed\x126\n" +
 	"\acapture\x18< \x01(\v2\x1c.ordex.store.CaptureSettingsR\acapture\x124\n" +
 	"\n" +
-	"row_limits\x18\x1e \x01(\v2\x15.ordex.meta.RowLimitsR\trowLimits\".\n" +
+	"row_limits\x18\x1e \x01(\v2\x15.ordex.meta.RowLimitsR\trowLimits\x12*\n" +
+	"\x11dropped_group_ids\x18\x1f \x03(\rR\x0fdroppedGroupIds\".\n" +
 	"\x0fTopologyRequest\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\rR\bgroupIds\"\xa4\x01\n" +
 	"\rTopologyReply\x126\n" +

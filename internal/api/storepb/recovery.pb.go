@@ -74,7 +74,7 @@ func (x *InspectRequest) GetSpans() []*Span {
 	return nil
 }
 
-// InspectReply has only outcome and zone if the store lacks the replica.
+// InspectReply has only outcome, zone and dropped_groups if the store lacks the replica.
 type InspectReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// outcome has the applied position, and is CODE_OK only from the leader.
@@ -86,7 +86,11 @@ type InspectReply struct {
 	ResolvedTimestamp uint64  `protobuf:"varint,4,opt,name=resolved_timestamp,json=resolvedTimestamp,proto3" json:"resolved_timestamp,omitempty"`
 	UnfinishedMoves   []*Move `protobuf:"bytes,5,rep,name=unfinished_moves,json=unfinishedMoves,proto3" json:"unfinished_moves,omitempty"`
 	// first_keys has the first live key of each span, or an empty one.
-	FirstKeys     [][]byte `protobuf:"bytes,6,rep,name=first_keys,json=firstKeys,proto3" json:"first_keys,omitempty"`
+	FirstKeys [][]byte `protobuf:"bytes,6,rep,name=first_keys,json=firstKeys,proto3" json:"first_keys,omitempty"`
+	// No keys have moved out of the group after the timestamp min_route_version. Release 0.4 omits it.
+	MinRouteVersion uint64 `protobuf:"varint,7,opt,name=min_route_version,json=minRouteVersion,proto3" json:"min_route_version,omitempty"`
+	// dropped_groups is set only for group ID 0.
+	DroppedGroups *DroppedGroups `protobuf:"bytes,8,opt,name=dropped_groups,json=droppedGroups,proto3" json:"dropped_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +167,73 @@ func (x *InspectReply) GetFirstKeys() [][]byte {
 	return nil
 }
 
+func (x *InspectReply) GetMinRouteVersion() uint64 {
+	if x != nil {
+		return x.MinRouteVersion
+	}
+	return 0
+}
+
+func (x *InspectReply) GetDroppedGroups() *DroppedGroups {
+	if x != nil {
+		return x.DroppedGroups
+	}
+	return nil
+}
+
+// DroppedGroups lists those that meta had dropped at timestamp.
+type DroppedGroups struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp     uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	GroupIds      []uint32               `protobuf:"varint,2,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DroppedGroups) Reset() {
+	*x = DroppedGroups{}
+	mi := &file_internal_api_storepb_recovery_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DroppedGroups) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DroppedGroups) ProtoMessage() {}
+
+func (x *DroppedGroups) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_storepb_recovery_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DroppedGroups.ProtoReflect.Descriptor instead.
+func (*DroppedGroups) Descriptor() ([]byte, []int) {
+	return file_internal_api_storepb_recovery_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DroppedGroups) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *DroppedGroups) GetGroupIds() []uint32 {
+	if x != nil {
+		return x.GroupIds
+	}
+	return nil
+}
+
 // RecoverRequest makes a group agree with meta after either has lost log entries.
 type RecoverRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -178,7 +249,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_internal_api_storepb_recovery_proto_msgTypes[2]
+	mi := &file_internal_api_storepb_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -190,7 +261,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_recovery_proto_msgTypes[2]
+	mi := &file_internal_api_storepb_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -203,7 +274,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_recovery_proto_rawDescGZIP(), []int{2}
+	return file_internal_api_storepb_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RecoverRequest) GetGroupId() uint32 {
@@ -241,7 +312,7 @@ const file_internal_api_storepb_recovery_proto_rawDesc = "" +
 	"#internal/api/storepb/recovery.proto\x12\vordex.store\x1a\"internal/api/storepb/control.proto\x1a internal/api/storepb/store.proto\"T\n" +
 	"\x0eInspectRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12'\n" +
-	"\x05spans\x18\x02 \x03(\v2\x11.ordex.store.SpanR\x05spans\"\x89\x02\n" +
+	"\x05spans\x18\x02 \x03(\v2\x11.ordex.store.SpanR\x05spans\"\xf8\x02\n" +
 	"\fInspectReply\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x14.ordex.store.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12)\n" +
@@ -249,7 +320,12 @@ const file_internal_api_storepb_recovery_proto_rawDesc = "" +
 	"\x12resolved_timestamp\x18\x04 \x01(\x04R\x11resolvedTimestamp\x12<\n" +
 	"\x10unfinished_moves\x18\x05 \x03(\v2\x11.ordex.store.MoveR\x0funfinishedMoves\x12\x1d\n" +
 	"\n" +
-	"first_keys\x18\x06 \x03(\fR\tfirstKeys\"\xa1\x01\n" +
+	"first_keys\x18\x06 \x03(\fR\tfirstKeys\x12*\n" +
+	"\x11min_route_version\x18\a \x01(\x04R\x0fminRouteVersion\x12A\n" +
+	"\x0edropped_groups\x18\b \x01(\v2\x1a.ordex.store.DroppedGroupsR\rdroppedGroups\"J\n" +
+	"\rDroppedGroups\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1b\n" +
+	"\tgroup_ids\x18\x02 \x03(\rR\bgroupIds\"\xa1\x01\n" +
 	"\x0eRecoverRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x1e\n" +
@@ -268,25 +344,27 @@ func file_internal_api_storepb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_api_storepb_recovery_proto_rawDescData
 }
 
-var file_internal_api_storepb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_api_storepb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_api_storepb_recovery_proto_goTypes = []any{
 	(*InspectRequest)(nil), // 0: ordex.store.InspectRequest
 	(*InspectReply)(nil),   // 1: ordex.store.InspectReply
-	(*RecoverRequest)(nil), // 2: ordex.store.RecoverRequest
-	(*Span)(nil),           // 3: ordex.store.Span
-	(*Outcome)(nil),        // 4: ordex.store.Outcome
-	(*Move)(nil),           // 5: ordex.store.Move
+	(*DroppedGroups)(nil),  // 2: ordex.store.DroppedGroups
+	(*RecoverRequest)(nil), // 3: ordex.store.RecoverRequest
+	(*Span)(nil),           // 4: ordex.store.Span
+	(*Outcome)(nil),        // 5: ordex.store.Outcome
+	(*Move)(nil),           // 6: ordex.store.Move
 }
 var file_internal_api_storepb_recovery_proto_depIdxs = []int32{
-	3, // 0: ordex.store.InspectRequest.spans:type_name -> ordex.store.Span
-	4, // 1: ordex.store.InspectReply.outcome:type_name -> ordex.store.Outcome
-	5, // 2: ordex.store.InspectReply.unfinished_moves:type_name -> ordex.store.Move
-	3, // 3: ordex.store.RecoverRequest.unowned_spans:type_name -> ordex.store.Span
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 0: ordex.store.InspectRequest.spans:type_name -> ordex.store.Span
+	5, // 1: ordex.store.InspectReply.outcome:type_name -> ordex.store.Outcome
+	6, // 2: ordex.store.InspectReply.unfinished_moves:type_name -> ordex.store.Move
+	2, // 3: ordex.store.InspectReply.dropped_groups:type_name -> ordex.store.DroppedGroups
+	4, // 4: ordex.store.RecoverRequest.unowned_spans:type_name -> ordex.store.Span
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_storepb_recovery_proto_init() }
@@ -302,7 +380,7 @@ func file_internal_api_storepb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_storepb_recovery_proto_rawDesc), len(file_internal_api_storepb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

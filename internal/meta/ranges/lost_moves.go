@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 
-	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/api/storepb"
@@ -27,8 +26,9 @@ type moveSearch struct {
 	foreignHolders map[string][]uint32
 }
 
-// findLostMoves returns the edits that give each key of the searched groups to the group that has it.
-func findLostMoves(ctx context.Context, cluster Cluster, recovery *metapb.Recovery) ([]rangemap.Edit, error) {
+// advanceSearch gives each key of the searched groups to the group that has it, once all of them have a leader. Until then, it
+// lets only those leave the search that no lost move concerns.
+func advanceSearch(ctx context.Context, cluster Cluster, recovery *metapb.Recovery) error {
 	view := cluster.Machine.GetView()
 	search := moveSearch{recovery: recovery, ranges: view.Ranges, inspect: func(groupID uint32, spans ...*storepb.Span) (*storepb.InspectReply, error) {
 		ctx, cancel := context.WithTimeout(ctx, finishTimeout)
@@ -40,13 +40,42 @@ func findLostMoves(ctx context.Context, cluster Cluster, recovery *metapb.Recove
 		}
 		return reply, err
 	}}
-	return search.run(slices.DeleteFunc(recovery.SearchedGroupIds, func(groupID uint32) bool {
-		return view.Topology.GetGroup(groupID).IsDropped || cluster.GetGroupStatus(groupID).IsLost && !hasLiveStore(view.Topology, groupID)
-	}))
+	groupIDs := slices.DeleteFunc(slices.Clone(recovery.SearchedGroupIds), func(groupID uint32) bool { return view.Topology.GetGroup(groupID).IsDropped })
+	ledIDs := slices.DeleteFunc(slices.Clone(groupIDs), func(groupID uint32) bool { return cluster.GetGroupStatus(groupID).LeaderStoreID == 0 })
+	command := &metapb.AdvanceRecoveryCommand{Timestamp: recovery.Timestamp, EndsSearch: len(ledIDs) == len(groupIDs)}
+	var edits []rangemap.Edit
+	var err error
+	if command.EndsSearch {
+		edits, err = search.run(groupIDs)
+	} else if recovery.KnownTimestamp != 0 {
+		command.UnmovedGroupIds, err = search.listUnmovedGroups(ledIDs)
+	}
+	if err != nil || !command.EndsSearch && len(command.UnmovedGroupIds) == 0 {
+		return err
+	}
+	command.RangeEdits = rangemap.AppendEdits(nil, edits)
+	return cluster.Propose(ctx, metapb.MethodAdvanceRecovery, command, nil)
 }
 
-func hasLiveStore(topology *feed.Topology, groupID uint32) bool {
-	return slices.ContainsFunc(topology.ListCandidateStores(groupID), (*metapb.Store).GetLive)
+// listUnmovedGroups returns those of groupIDs that have given no key away since meta's loss, and have none of another group.
+func (s *moveSearch) listUnmovedGroups(groupIDs []uint32) (unmovedIDs []uint32, _ error) {
+	for _, groupID := range groupIDs {
+		reply, err := s.inspect(groupID)
+		if err != nil {
+			return nil, err
+		}
+		if reply.MinRouteVersion > s.recovery.KnownTimestamp || len(reply.UnfinishedMoves) > 0 || slices.Contains(s.recovery.LaggingGroupIds, groupID) {
+			continue
+		}
+		s.unfinishedMoves, s.foreignHolders = map[uint32][]*storepb.Move{}, map[string][]uint32{}
+		if err := s.findForeignRanges(groupID); err != nil {
+			return nil, err
+		}
+		if len(s.foreignHolders) == 0 {
+			unmovedIDs = append(unmovedIDs, groupID)
+		}
+	}
+	return unmovedIDs, nil
 }
 
 func (s *moveSearch) run(groupIDs []uint32) (edits []rangemap.Edit, err error) {
@@ -73,21 +102,48 @@ func (s *moveSearch) run(groupIDs []uint32) (edits []rangemap.Edit, err error) {
 	return edits, nil
 }
 
-// listHolders returns the owner of a range, and then the groups that can take keys from it. A lagging group may have missed
-// the deletion of the range, and so counts only if the owner has missed its arrival.
+// listHolders returns the owner of a range, and then the groups that can take keys from it. A lagging group may have missed the
+// deletion of its keys. So it counts only if the owner lags too and may have missed their arrival, and no other group has them.
 func (s *moveSearch) listHolders(current rangemap.Range) ([]uint32, error) {
 	holderIDs := []uint32{current.GroupID}
-	if s.recovery.FindSurvivor(current.GroupID) == nil {
+	if _, isSearched := s.unfinishedMoves[current.GroupID]; !isSearched {
 		return holderIDs, nil
 	}
-	ownedKey, err := s.findFirstKey(current.GroupID, &storepb.Span{Start: current.Start, End: current.End})
+	var laggingIDs []uint32
 	for _, groupID := range s.foreignHolders[string(current.Start)] {
 		isSource := slices.ContainsFunc(s.unfinishedMoves[current.GroupID], func(move *storepb.Move) bool { return move.SourceGroupId == groupID })
-		if ownedKey == nil || isSource || !slices.Contains(s.recovery.LaggingGroupIds, groupID) {
+		if isSource || !slices.Contains(s.recovery.LaggingGroupIds, groupID) {
+			holderIDs = append(holderIDs, groupID)
+		} else if slices.Contains(s.recovery.LaggingGroupIds, current.GroupID) {
+			laggingIDs = append(laggingIDs, groupID)
+		}
+	}
+	for _, groupID := range laggingIDs {
+		isOutdated := false
+		for index := 0; index < len(holderIDs) && !isOutdated; index++ {
+			var err error
+			if isOutdated, err = s.haveCommonKey(groupID, holderIDs[index], current); err != nil {
+				return nil, err
+			}
+		}
+		if !isOutdated {
 			holderIDs = append(holderIDs, groupID)
 		}
 	}
-	return holderIDs, err
+	return holderIDs, nil
+}
+
+// haveCommonKey reports whether two groups have one key in a range. Each skips to the next key of the other.
+func (s *moveSearch) haveCommonKey(firstID, secondID uint32, current rangemap.Range) (bool, error) {
+	key, err := s.findFirstKey(firstID, &storepb.Span{Start: current.Start, End: current.End})
+	for key != nil && err == nil {
+		previous := key
+		if key, err = s.findFirstKey(secondID, &storepb.Span{Start: key, End: current.End}); bytes.Equal(key, previous) {
+			return true, err
+		}
+		firstID, secondID = secondID, firstID
+	}
+	return false, err
 }
 
 // findForeignRanges skips from each key that the group has but does not own to the end of its range.

@@ -30,6 +30,10 @@ func TestSearchForLostMoves(t *testing.T) {
 		"outdated copy":                  {keys: [3]string{"bd", "abcde"}, laggingGroupIDs: []uint32{2}, expectedOwners: "11111"},
 		"outdated last copy":             {keys: [3]string{"", "abcde"}, laggingGroupIDs: []uint32{1, 2}, expectedOwners: "22222"},
 		"intact owner has deleted all":   {keys: [3]string{"", "abcde"}, laggingGroupIDs: []uint32{2}, isOwnerOpen: true, expectedOwners: "11111"},
+		"closed owner has deleted all":   {keys: [3]string{"", "abcde"}, laggingGroupIDs: []uint32{2}, expectedOwners: "11111"},
+		"both copies are outdated":       {keys: [3]string{"bd", "abcde"}, laggingGroupIDs: []uint32{1, 2}, expectedOwners: "11111"},
+		"moved and merged":               {keys: [3]string{"ae", "bcd"}, laggingGroupIDs: []uint32{1, 2}, expectedOwners: "12221"},
+		"outdated and current copy":      {keys: [3]string{"", "abcde", "bd"}, laggingGroupIDs: []uint32{1, 2}, expectedOwners: "33333"},
 	} {
 		search := moveSearch{
 			recovery: &metapb.Recovery{LaggingGroupIds: test.laggingGroupIDs},

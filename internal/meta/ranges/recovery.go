@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,17 +19,14 @@ const concurrentRecoveryCount = 32
 func ReopenGroups(ctx context.Context, cluster Cluster) error {
 	recovery := cluster.Machine.GetRecovery()
 	if len(recovery.GetSearchedGroupIds()) > 0 {
-		edits, err := findLostMoves(ctx, cluster, recovery)
-		if err != nil {
+		if err := advanceSearch(ctx, cluster, recovery); err != nil {
 			return err
 		}
-		command := &metapb.AdvanceRecoveryCommand{Timestamp: recovery.Timestamp, EndsSearch: true, RangeEdits: rangemap.AppendEdits(nil, edits)}
-		return cluster.Propose(ctx, metapb.MethodAdvanceRecovery, command, nil)
 	}
 	var calls errgroup.Group
 	calls.SetLimit(concurrentRecoveryCount)
 	for _, survivor := range recovery.GetSurvivors() {
-		if cluster.GetGroupStatus(survivor.GroupId).LeaderStoreID != 0 {
+		if cluster.GetGroupStatus(survivor.GroupId).LeaderStoreID != 0 && !slices.Contains(recovery.SearchedGroupIds, survivor.GroupId) {
 			calls.Go(func() error { return reopenGroup(ctx, cluster, recovery, survivor.GroupId) })
 		}
 	}

@@ -35,8 +35,15 @@ func findUsedGroups(view *feed.View, droppedIndexes map[uint32]uint64) map[uint3
 func (m *Machine) BuildDroppedRecords(groups []*feed.Group) (records []*replicationpb.GroupRecord) {
 	m.mutex.RLock()
 	view, droppedIndexes := m.state.view, maps.Clone(m.state.droppedIndexes)
+	searchedIDs := slices.Clone(m.state.recovery.SearchedGroupIds)
 	m.mutex.RUnlock()
 	isUsed := findUsedGroups(&view, droppedIndexes)
+	// A lost move can have brought the keys of one searched group to any other.
+	if slices.ContainsFunc(searchedIDs, func(groupID uint32) bool { return isUsed[groupID] }) {
+		for _, groupID := range searchedIDs {
+			isUsed[groupID] = true
+		}
+	}
 	for _, group := range groups {
 		if !isUsed[group.Id] {
 			records = append(records, NewDroppedRecord(group.Id, group.Version+1))

@@ -12,6 +12,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
@@ -81,7 +82,7 @@ func (s *state) beginMoves(request *metapb.BeginMovesCommand) (*metapb.BeginMove
 	reply := &metapb.BeginMovesReply{MoveIds: make([]uint64, len(request.Moves))}
 	for i, move := range request.Moves {
 		if len(s.moves.records) >= MaxActiveMoves || move.SourceGroupId == move.DestinationGroupId || !s.canOwnRanges(move.DestinationGroupId) ||
-			s.view.Topology.GetGroup(move.DestinationGroupId) == nil {
+			s.view.Topology.GetGroup(move.DestinationGroupId) == nil || s.isClosed(move.SourceGroupId) && s.hasVersion(version.Correctness) {
 			continue
 		}
 		slices.SortFunc(move.Spans, func(a, b *storepb.Span) int { return bytes.Compare(a.Start, b.Start) })

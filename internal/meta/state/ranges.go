@@ -7,13 +7,15 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
 // editRanges splits and merges. No key changes its owner, so no group is involved.
 func (s *state) editRanges(request *metapb.EditRangesCommand) (*metapb.Empty, error) {
 	// The search for lost moves relies on the bounds of the ranges.
-	if len(s.recovery.SearchedGroupIds) > 0 {
+	if len(s.recovery.SearchedGroupIds) > 0 &&
+		(!s.hasVersion(version.Correctness) || slices.ContainsFunc(slices.Concat(request.MergeKeys, request.SplitKeys), s.isSearched)) {
 		return nil, metapb.ErrRetry
 	}
 	var merges, splits []rangemap.Edit

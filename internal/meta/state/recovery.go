@@ -86,13 +86,16 @@ func (s *state) isOutdatedLoss(loss *metapb.GroupLoss) bool {
 
 // skipLostEntries brings meta ahead of the stores and the gateways.
 func (s *state) skipLostEntries(request *metapb.BeginRecoveryCommand) {
+	if s.hasVersion(version.Correctness) && len(s.recovery.SearchedGroupIds) == 0 {
+		s.recovery.KnownTimestamp = s.view.Timestamp
+	}
 	s.view.Timestamp = max(s.view.Timestamp, request.NewestTimestamp) + lostTimestampCount
 	s.log = feed.NewLog(s.view.Timestamp)
 	for _, name := range []string{metapb.GatewayIDCounter, metapb.CatalogIDCounter} {
 		s.counters[name] += LostVersionCount
 	}
 	s.moves.lastID += lostIDCount
-	if s.clusterVersion >= uint32(version.Correctness) {
+	if s.hasVersion(version.Correctness) {
 		s.recovery.MinJobId = s.getNextJobID() + LostVersionCount
 	}
 	s.changeLog.Capture.Generation += LostVersionCount
@@ -153,6 +156,12 @@ func (s *state) forgetSurvivor(groupID uint32) {
 
 func (s *state) isClosed(groupID uint32) bool { return s.recovery.FindSurvivor(groupID) != nil }
 
+// isSearched reports whether the search for lost moves may yet change the owner of key.
+func (s *state) isSearched(key []byte) bool {
+	current, _ := s.view.Ranges.Find(key)
+	return slices.Contains(s.recovery.SearchedGroupIds, current.GroupID)
+}
+
 // listUnverifiedTables returns new versions of the tables with a range in a closed group. While meta is behind it
 // returns every entry, since gateways cache lost descriptors by their versions.
 func (s *state) listUnverifiedTables(versionStep uint64) (tables []*metapb.Table) {
@@ -182,12 +191,22 @@ func (s *state) advanceRecovery(request *metapb.AdvanceRecoveryCommand) (*metapb
 	if request.Timestamp != s.recovery.Timestamp {
 		return nil, fmt.Errorf("the recovery at timestamp %d has been replaced by one at %d", request.Timestamp, s.recovery.Timestamp)
 	}
-	if _, err := rangemap.DecodeEdits(request.RangeEdits); err != nil {
+	edits, err := rangemap.DecodeEdits(request.RangeEdits)
+	if err != nil {
 		return nil, err
+	}
+	if s.hasVersion(version.Correctness) {
+		// A dropped index can leave the range map during the search.
+		edits = slices.DeleteFunc(edits, func(edit rangemap.Edit) bool { return s.view.Ranges.GetIndex(encoding.GetIndexID(edit.Start)) == nil })
 	}
 	update := &metapb.Update{}
 	if request.EndsSearch && len(s.recovery.SearchedGroupIds) > 0 {
-		s.recovery.SearchedGroupIds, s.recovery.LaggingGroupIds, update.RangeEdits = nil, nil, request.RangeEdits
+		s.recovery.SearchedGroupIds, update.RangeEdits = nil, rangemap.AppendEdits(nil, edits)
+		s.recovery.LaggingGroupIds = nil
+	}
+	s.recovery.SearchedGroupIds = slices.DeleteFunc(s.recovery.SearchedGroupIds, func(groupID uint32) bool { return slices.Contains(request.UnmovedGroupIds, groupID) })
+	if len(s.recovery.SearchedGroupIds) == 0 {
+		s.recovery.KnownTimestamp = 0
 	}
 	if position := request.Reopened; s.isClosed(position.GetGroupId()) && position.GetEpoch() >= s.view.Topology.GetGroup(position.GroupId).Epoch {
 		s.forgetSurvivor(position.GroupId)

@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/meta/state/statetest"
 )
@@ -41,4 +43,34 @@ func TestRecoveryOfMetaSkipsJobIDs(t *testing.T) {
 	reply := &metapb.JobReply{}
 	d.Run(metapb.MethodBeginJob, &metapb.BeginJobRequest{Job: &metapb.Job{State: metapb.JobState_JOB_STATE_SAMPLING}}, reply)
 	require.Greater(t, reply.Job.Id, uint64(60_000))
+}
+
+func TestSearchKeepsOnlyItsOwnGroupsFromChanging(t *testing.T) {
+	d := newUpgradedDriver(t)
+	d.CreateTable(1, 10)
+	recoverFromMetaLoss(d, 1, 2, 3)
+	d.Run(metapb.MethodAdvanceRecovery, &metapb.AdvanceRecoveryCommand{Timestamp: d.GetRecovery().Timestamp, UnmovedGroupIds: []uint32{1}}, nil)
+	require.Empty(t, d.BuildDroppedRecords(d.GetView().Topology.ListGroups()), "group 3 may have keys of group 2")
+	split := func(value uint64) error {
+		return d.Propose(t.Context(), metapb.MethodEditRanges, &metapb.EditRangesCommand{SplitKeys: [][]byte{statetest.NewKey(1, value)}}, nil)
+	}
+	require.NoError(t, split(5))
+	require.ErrorIs(t, split(15), metapb.ErrRetry)
+
+	reopened := &metapb.Position{GroupId: 1, Term: uint64(d.GetView().Topology.GetGroup(1).Epoch) << 32, Index: 1}
+	d.Run(metapb.MethodAdvanceRecovery, &metapb.AdvanceRecoveryCommand{Timestamp: d.GetRecovery().Timestamp, Reopened: reopened}, nil)
+	spans := []*storepb.Span{{Start: statetest.NewKey(1, 10), End: rangemap.GetIndexStart(2)}}
+	d.Run(metapb.MethodBeginMoves, &metapb.BeginMovesCommand{Moves: []*storepb.Move{{SourceGroupId: 2, DestinationGroupId: 1, Spans: spans}}}, nil)
+	require.Empty(t, d.ListMoves())
+}
+
+func TestSearchDoesNotRestoreTheRangesOfADeletedIndex(t *testing.T) {
+	d := newUpgradedDriver(t)
+	d.CreateTable(1)
+	d.DropTable(1)
+	recoverFromMetaLoss(d, 1, 2, 3)
+	d.CollectGarbage()
+	edits := rangemap.AppendEdits(nil, []rangemap.Edit{{Start: statetest.NewKey(1, 0), GroupID: 2}})
+	d.Run(metapb.MethodAdvanceRecovery, &metapb.AdvanceRecoveryCommand{Timestamp: d.GetRecovery().Timestamp, EndsSearch: true, RangeEdits: edits}, nil)
+	require.Nil(t, d.GetView().Ranges.GetIndex(1))
 }

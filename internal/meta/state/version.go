@@ -12,6 +12,10 @@ func (m *Machine) GetClusterVersion() version.Cluster {
 	return version.Cluster(m.state.clusterVersion)
 }
 
+func (s *state) hasVersion(required version.Cluster) bool {
+	return s.clusterVersion >= uint32(required)
+}
+
 // raiseVersion is the only command that changes the version, so a migration of meta's state belongs here.
 // The previous version may be any earlier one, and is 0 for a new cluster.
 func (s *state) raiseVersion(request *metapb.ClusterVersion) (*metapb.ClusterVersion, error) {

@@ -19,7 +19,7 @@ func (g *Group) Inspect(spans []*storepb.Span, reply *storepb.InspectReply) erro
 	}
 	// The group had logged the prepares of all earlier commits before it logged any of these timestamps.
 	reply.NewestTimestamp = max(g.GetNewestTimestamp(), view.GCWatermark, view.MinRouteVersion)
-	reply.ResolvedTimestamp = reply.NewestTimestamp
+	reply.ResolvedTimestamp, reply.MinRouteVersion = reply.NewestTimestamp, view.MinRouteVersion
 	_, transactions := g.ListTransactions()
 	for _, transaction := range transactions {
 		reply.NewestTimestamp = max(reply.NewestTimestamp, transaction.Record.Snapshot)

@@ -18,7 +18,7 @@ func (c *Client) BeginRecovery(ctx context.Context, plan *RecoveryPlan) error {
 }
 
 func (c *Client) WaitForReopening(ctx context.Context) error {
-	_, err := c.waitForReopening(ctx, nil)
+	_, err := waitForReopening(ctx, c.getClusterStatus, nil)
 	return err
 }
 

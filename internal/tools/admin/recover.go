@@ -33,7 +33,7 @@ func (c *Client) Recover(ctx context.Context, plan *RecoveryPlan, output io.Writ
 	if err := c.beginRecovery(ctx, plan); err != nil {
 		return err
 	}
-	status, err := c.waitForReopening(ctx, progress)
+	status, err := waitForReopening(ctx, c.getClusterStatus, progress)
 	if status.GetRecovery() == nil {
 		return err
 	}
@@ -44,7 +44,7 @@ func (c *Client) Recover(ctx context.Context, plan *RecoveryPlan, output io.Writ
 	}
 	for _, group := range status.Groups {
 		if status.Recovery.FindSurvivor(group.Record.Id) != nil {
-			err = errors.Join(err, fmt.Errorf("group %d is still closed: %s", group.Record.Id, cmp.Or(group.Problem, "it waits for other groups")))
+			err = errors.Join(err, fmt.Errorf("group %d is still closed: %s", group.Record.Id, cmp.Or(group.Problem, "a group without a leader may have some of its rows")))
 		}
 	}
 	if err != nil {
@@ -87,10 +87,10 @@ func (c *Client) recoverMeta(ctx context.Context, confirmed *RecoveryPlan) (plan
 }
 
 // waitForReopening returns the status once no group is closed, or none has been reopened for reopeningTimeout or livenessTimeout.
-func (c *Client) waitForReopening(ctx context.Context, progress Progress) (*metapb.ClusterStatus, error) {
+func waitForReopening(ctx context.Context, getStatus func(context.Context) (*metapb.ClusterStatus, error), progress Progress) (*metapb.ClusterStatus, error) {
 	totalCount, lastCount := 0, 0
 	for progressTime := time.Now(); ; {
-		status, err := c.getClusterStatus(ctx)
+		status, err := getStatus(ctx)
 		closedCount := countReachableClosedGroups(status)
 		if closedCount != lastCount {
 			totalCount, lastCount, progressTime = max(totalCount, closedCount), closedCount, time.Now()
@@ -106,17 +106,29 @@ func (c *Client) waitForReopening(ctx context.Context, progress Progress) (*meta
 	}
 }
 
-func countReachableClosedGroups(status *metapb.ClusterStatus) (closedCount int) {
+// countReachableClosedGroups returns the number of closed groups that can reopen with the live stores.
+func countReachableClosedGroups(status *metapb.ClusterStatus) int {
 	isLive := map[uint32]bool{}
 	for _, store := range status.GetStores() {
 		isLive[store.Store.Id] = store.Store.Live
 	}
+	searchedCount, otherCount, isSearchBlocked := 0, 0, false
 	for _, group := range status.GetGroups() {
-		if status.Recovery.FindSurvivor(group.Record.Id) != nil && slices.ContainsFunc(group.Record.StoreIds, func(id uint32) bool { return isLive[id] }) {
-			closedCount++
+		isSearched := slices.Contains(status.Recovery.GetSearchedGroupIds(), group.Record.Id)
+		switch {
+		case status.Recovery.FindSurvivor(group.Record.Id) == nil:
+		case !slices.ContainsFunc(group.Record.StoreIds, func(id uint32) bool { return isLive[id] }):
+			isSearchBlocked = isSearchBlocked || isSearched
+		case isSearched && group.LeaderStoreId != 0:
+			searchedCount++
+		default:
+			otherCount++
 		}
 	}
-	return closedCount
+	if isSearchBlocked {
+		return otherCount
+	}
+	return searchedCount + otherCount
 }
 
 // tableRecovery has the steps of a recovery that need the schema. No session can use its tables meanwhile.

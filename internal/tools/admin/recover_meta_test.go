@@ -2,8 +2,11 @@ package admin_test
 
 import (
 	"context"
+	"fmt"
 	"os/exec"
+	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -141,4 +144,110 @@ func TestRecoveryKeepsRowsThatFollowLostSchemaChanges(t *testing.T) {
 	for _, statement := range statements {
 		f.executeWithRetries(statement)
 	}
+}
+
+// stopStoresOfGroup kills the stores of the first group, which have no replica of some other groups.
+func (f *fixture) stopStoresOfGroup() (stopped []*cluster.Process) {
+	status := f.getStatus()
+	for _, store := range status.Stores {
+		if slices.Contains(status.Groups[0].StoreIDs, store.ID) {
+			stopped = append(stopped, f.cluster.Stores[slices.IndexFunc(f.cluster.Stores, func(process *cluster.Process) bool { return process.Address == store.Address })])
+			stopped[len(stopped)-1].Kill()
+		}
+	}
+	return stopped
+}
+
+// createSmallTables returns enough tables of one row for each of six groups to own one.
+func (f *fixture) createSmallTables() (names []string) {
+	for number := range 6 {
+		names = append(names, fmt.Sprint("table_", number))
+		f.execute(fmt.Sprintf("CREATE TABLE %s (id int PRIMARY KEY); INSERT INTO %[1]s VALUES (1)", names[number]))
+	}
+	return names
+}
+
+// countRowsOfOpenTables requires that each of names is unverified, or has its row.
+func (f *fixture) countRowsOfOpenTables(names []string) (totalCount int) {
+	f.executeWithRetries("SELECT count(*) FROM pg_class")
+	for _, name := range names {
+		var count int
+		if err := f.connection.QueryRow(f.t.Context(), "SELECT count(*) FROM "+name).Scan(&count); err != nil {
+			require.ErrorContains(f.t, err, "(SQLSTATE 55000)")
+		} else {
+			require.Equal(f.t, 1, count, name)
+		}
+		totalCount += count
+	}
+	return totalCount
+}
+
+func TestRecoveryWaitsForSilentGroupsOnlyWhereMovesWereLost(t *testing.T) {
+	for _, hasLostMoves := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasLostMoves=", hasLostMoves), func(t *testing.T) {
+			f := newMetaLossFixture(t, 6, "--disable-balancer")
+			names := f.createSmallTables()
+			f.stopMetaSurvivor()
+			if hasLostMoves {
+				require.NoError(t, f.Split(t.Context(), "items", 12, nil))
+				for _, name := range append(names, "items") {
+					require.NoError(t, f.Scatter(t.Context(), name, nil))
+				}
+			}
+			stopped := f.stopStoresOfGroup()
+			plan, _ := f.loseMetaQuorum()
+			require.ErrorContains(t, f.Recover(t.Context(), plan, t.Output(), nil), "is still closed")
+			if openCount := f.countRowsOfOpenTables(names); !hasLostMoves {
+				assert.Positive(t, openCount)
+			}
+			f.start(stopped...)
+			f.runRecovery(f.planRecovery())
+			assert.Equal(t, len(names), f.countRowsOfOpenTables(names))
+			f.requireConsistent()
+			assert.Equal(t, rowCount, f.queryInteger("SELECT count(note) FROM items"))
+		})
+	}
+}
+
+func TestRecoveryAbandonsSilentGroupsOnRequest(t *testing.T) {
+	f := newMetaLossFixture(t, 6, "--disable-balancer")
+	require.NoError(t, f.Split(t.Context(), "items", 12, nil))
+	f.stopMetaSurvivor()
+	require.NoError(t, f.Scatter(t.Context(), "items", nil))
+	stopped := f.stopStoresOfGroup()
+	plan, _ := f.loseMetaQuorum()
+	require.NoError(t, f.BeginRecovery(t.Context(), plan))
+	f.waitUntil(func(status *admin.Status) bool { return status.LiveStoreCount == 3 })
+	plan = f.planRecovery()
+	require.Empty(t, plan.Groups)
+	plan.AbandonUnreachableGroups()
+	require.NotEmpty(t, plan.Groups)
+	f.runRecovery(plan)
+	f.executeWithRetries("SELECT count(*) FROM items")
+	keptCount := f.queryInteger("SELECT count(note) FROM items")
+	assert.Positive(t, keptCount)
+	assert.Less(t, keptCount, rowCount)
+	f.start(stopped...)
+	f.waitUntil(func(status *admin.Status) bool { return status.LiveStoreCount == 6 })
+	f.requireConsistent()
+	assert.Equal(t, keptCount, f.queryInteger("SELECT count(note) FROM items"))
+}
+
+func TestRecoveryFromBeforeAShrinkOpensTablesWithEmptyRanges(t *testing.T) {
+	f := newMetaLossFixture(t, 6)
+	f.execute("CREATE TABLE orders (id int PRIMARY KEY) WITH (split_count = 24, split_min = 1, split_max = 2400); INSERT INTO orders VALUES (1)")
+	f.stopMetaSurvivor()
+	kept, removed := f.cluster.Stores[:3], f.cluster.Stores[3:]
+	storeIDs, err := f.FindStores(t.Context(), []string{removed[0].Address, removed[1].Address, removed[2].Address})
+	require.NoError(t, err)
+	require.NoError(t, f.Decommission(t.Context(), storeIDs, nil))
+	f.waitUntil(func(status *admin.Status) bool { return status.GroupCount == 3 })
+	require.Eventually(t, func() bool {
+		paths, _ := filepath.Glob(filepath.Join(kept[0].DataDirectory, "dropped-groups-v1"))
+		return len(paths) > 0
+	}, testTimeout, 100*time.Millisecond)
+	plan, _ := f.loseMetaQuorum()
+	f.runRecovery(plan)
+	assert.Equal(t, 1, f.countRowsOfOpenTables([]string{"orders"}))
+	assert.Equal(t, rowCount, f.queryInteger("SELECT count(note) FROM items"))
 }

@@ -34,6 +34,8 @@ type RecoveryPlan struct {
 	Groups []GroupLoss
 	// UnreachableGroupIDs lists the groups of which no replica answers.
 	UnreachableGroupIDs []uint32
+	// unreachable has their losses, for AbandonUnreachableGroups.
+	unreachable []GroupLoss
 	// IsUnfinished means that an earlier recovery has steps left.
 	IsUnfinished bool
 }
@@ -65,6 +67,17 @@ type GroupLoss struct {
 
 // IsEmpty reports whether Recover would do nothing.
 func (p *RecoveryPlan) IsEmpty() bool { return p.Meta == nil && len(p.Groups) == 0 && !p.IsUnfinished }
+
+// AbandonUnreachableGroups makes Recover continue them as empty groups. It leaves those beside a MetaLoss, since a store that has
+// restarted answers only once meta has recovered.
+func (p *RecoveryPlan) AbandonUnreachableGroups() {
+	if p.Meta == nil {
+		slices.SortFunc(p.unreachable, compareLosses)
+		p.Groups, p.UnreachableGroupIDs, p.unreachable = append(p.Groups, p.unreachable...), nil, nil
+	}
+}
+
+func compareLosses(a, b GroupLoss) int { return cmp.Compare(a.Survivor.GroupId, b.Survivor.GroupId) }
 
 // CheckPreconditions names the processes that must start before Recover.
 func (p *RecoveryPlan) CheckPreconditions() error {
@@ -138,7 +151,7 @@ func (c *Client) planGroupRecovery(ctx context.Context) (*RecoveryPlan, error) {
 		return nil, err
 	}
 	plan := &RecoveryPlan{IsUnfinished: status.Recovery != nil}
-	if err := c.inspectGroups(ctx, plan, view, status.Recovery); err != nil || plan.IsEmpty() {
+	if err := c.inspectGroups(ctx, plan, view, status.Recovery); err != nil || plan.IsEmpty() && len(plan.unreachable) == 0 {
 		return plan, err
 	}
 	return plan, checkRecoverable(c.node.GetClusterVersion(), view.Catalog.GetSettings().IsStandby)
@@ -171,8 +184,13 @@ func (c *Client) inspectGroups(ctx context.Context, plan *RecoveryPlan, view *fe
 			if plan.Meta != nil {
 				plan.Meta.NewestTimestamp = max(plan.Meta.NewestTimestamp, newestTimestamp)
 			}
-			if len(found.Replicas) == 0 && required.Index > 0 {
+			// Meta may have lost every entry that gave the group a required position.
+			mayHaveKeys := !found.IsComplete && (plan.Meta != nil || recovery.FindSurvivor(group.Id) != nil)
+			if len(found.Replicas) == 0 && (required.Index > 0 || mayHaveKeys) {
 				plan.UnreachableGroupIDs = append(plan.UnreachableGroupIDs, group.Id)
+				loss.Survivor, loss.IsAbandoned = &metapb.Position{GroupId: group.Id}, true
+				loss.TableNames, _ = listTableSpans(view, group.Id)
+				plan.unreachable = append(plan.unreachable, loss)
 			} else if found.Position != required {
 				plan.Groups = append(plan.Groups, loss)
 			}
@@ -181,40 +199,53 @@ func (c *Client) inspectGroups(ctx context.Context, plan *RecoveryPlan, view *fe
 	}
 	err := calls.Wait()
 	slices.Sort(plan.UnreachableGroupIDs)
-	slices.SortFunc(plan.Groups, func(a, b GroupLoss) int { return cmp.Compare(a.Survivor.GroupId, b.Survivor.GroupId) })
+	slices.SortFunc(plan.Groups, compareLosses)
 	return cmp.Or(err, context.Cause(ctx))
+}
+
+// tableSpan is a range of one of a table's indexes.
+type tableSpan struct {
+	*storepb.Span
+	tableName string
+	isPrimary bool
+}
+
+// listTableSpans returns the ranges of a group that belong to tables, and the sorted names of those.
+func listTableSpans(view *feed.View, groupID uint32) (tableNames []string, spans []tableSpan) {
+	for current := range view.Ranges.All() {
+		if current.GroupID != groupID {
+			continue
+		}
+		indexID := encoding.GetIndexID(current.Start)
+		if table := view.Catalog.GetTable(view.Catalog.FindTableID(indexID)); table.GetName() != "" {
+			tableNames = append(tableNames, table.Name)
+			spans = append(spans, tableSpan{&storepb.Span{Start: current.Start, End: current.End}, table.Name, table.Indexes[0].Id == indexID})
+		}
+	}
+	slices.Sort(tableNames)
+	return slices.Compact(tableNames), spans
 }
 
 // inspectSurvivor completes loss from the replica on its store.
 func (c *Client) inspectSurvivor(ctx context.Context, view *feed.View, loss *GroupLoss) (newestTimestamp uint64, err error) {
 	request, reply := &storepb.InspectRequest{GroupId: loss.Survivor.GroupId}, &storepb.InspectReply{}
-	hasTable := map[string]bool{}
-	// rowSpans has, by table name, the indexes in request.Spans of the ranges of its primary index.
-	rowSpans := map[string][]int{}
-	for current := range view.Ranges.All() {
-		if current.GroupID != request.GroupId {
-			continue
-		}
-		indexID := encoding.GetIndexID(current.Start)
-		if table := view.Catalog.GetTable(view.Catalog.FindTableID(indexID)); table.GetName() != "" {
-			hasTable[table.Name] = true
-			if table.Indexes[0].Id == indexID {
-				rowSpans[table.Name] = append(rowSpans[table.Name], len(request.Spans))
-			}
-			request.Spans = append(request.Spans, &storepb.Span{Start: current.Start, End: current.End})
-		}
+	tableNames, spans := listTableSpans(view, request.GroupId)
+	for _, span := range spans {
+		request.Spans = append(request.Spans, span.Span)
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	if err := c.callStore(ctx, view, view.Topology.GetStore(loss.StoreID), storepb.MethodInspect, request, reply); err != nil {
 		return 0, fmt.Errorf("inspect group %d on store %d: %w", request.GroupId, loss.StoreID, err)
 	}
-	loss.ResolvedTimestamp, loss.TableNames, loss.RangeCount = reply.ResolvedTimestamp, slices.Sorted(maps.Keys(hasTable)), len(request.Spans)
-	for _, name := range slices.Sorted(maps.Keys(rowSpans)) {
-		if !slices.ContainsFunc(rowSpans[name], func(index int) bool { return index < len(reply.FirstKeys) && len(reply.FirstKeys[index]) > 0 }) {
-			loss.EmptyTableNames = append(loss.EmptyTableNames, name)
+	loss.ResolvedTimestamp, loss.TableNames, loss.RangeCount = reply.ResolvedTimestamp, tableNames, len(request.Spans)
+	hasRows := map[string]bool{}
+	for index, key := range reply.FirstKeys {
+		if span := spans[index]; span.isPrimary {
+			hasRows[span.tableName] = hasRows[span.tableName] || len(key) > 0
 		}
 	}
+	loss.EmptyTableNames = slices.DeleteFunc(slices.Sorted(maps.Keys(hasRows)), func(name string) bool { return hasRows[name] })
 	loss.EmptyRangeCount = len(slices.DeleteFunc(reply.FirstKeys, func(key []byte) bool { return len(key) > 0 }))
 	loss.UnappliedEntryCount = loss.Survivor.Index - min(reply.Outcome.Index, loss.Survivor.Index)
 	return reply.NewestTimestamp, nil
@@ -230,9 +261,15 @@ func (p *RecoveryPlan) WriteText(output io.Writer) {
 		fmt.Fprintf(output, ". The highest that a running store has seen is %d.\n", meta.NewestTimestamp)
 		fmt.Fprintln(output, "  Later transactions may be lost, wholly or in part, in any table.")
 		fmt.Fprintln(output, "  Later schema changes and imports are lost, and possibly all rows of the tables that they created or replaced.")
+		fmt.Fprintln(output, "  So are older rows that moved to a group that was created later, if none of its stores answers now.")
 		fmt.Fprintln(output, "  Values that only such a change permitted are printed, and rounded or set to NULL. If one is in a primary key, its row is deleted.")
 	}
 	for _, loss := range p.Groups {
+		if loss.IsAbandoned {
+			fmt.Fprintf(output, "Group %d would continue empty, and its stores would delete their replicas if they returned.\n", loss.Survivor.GroupId)
+			fmt.Fprintf(output, "  Its rows of the tables %v would be lost, and any that a lost move brought to it.\n", loss.TableNames)
+			continue
+		}
 		fmt.Fprintf(output, "Group %d would continue from store %d, which has %d log entries and lacks at least %d.\n",
 			loss.Survivor.GroupId, loss.StoreID, loss.Survivor.Index, loss.MissingEntryCount)
 		fmt.Fprintf(output, "  Its part of the transactions after timestamp %d may be lost, and what was imported or moved into it since.\n", loss.ResolvedTimestamp)
@@ -252,8 +289,13 @@ func (p *RecoveryPlan) WriteText(output io.Writer) {
 	}
 	if len(p.UnreachableGroupIDs) > 0 {
 		fmt.Fprintf(output, "No replica of groups %v answers. Their tables stay unavailable until one does, or until they are dropped.\n", p.UnreachableGroupIDs)
+		if p.Meta != nil || p.IsUnfinished {
+			fmt.Fprintln(output, "  So do the tables of groups that may have moved rows to or from them, in steps that meta has lost.")
+		}
 		if p.Meta != nil {
-			fmt.Fprintln(output, "  A store that has restarted answers only once meta has recovered.")
+			fmt.Fprintln(output, "  A store that has restarted answers only once meta has recovered. Groups that were dropped since are not awaited.")
+		} else {
+			fmt.Fprintln(output, "  If their disks are lost for good, --abandon-groups continues without their rows.")
 		}
 	}
 	if p.IsUnfinished {
