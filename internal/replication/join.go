@@ -100,6 +100,10 @@ func (m *member) admit(admitted joiner) {
 	firstIndex, _ := m.log.FirstIndex()
 	hasDiverged := applied.Epoch() < m.configuration.getEpoch() && applied.Index+1 >= firstIndex && !m.log.Holds(applied.Term, applied.Index)
 	if hasDiverged && !admitted.request.GetKeepsState() && !m.mayWipe(admitted.request.GetMember().GetNode().GetId()) {
+		replicaID := admitted.request.GetMember().GetReplicaId()
+		progress := m.leading.voterProgress[replicaID]
+		progress.awaitsFirstCommit = true
+		m.leading.voterProgress[replicaID] = progress
 		return
 	}
 	sendProto(admitted.source, methodAdmission, &replicationpb.Admission{

@@ -12,7 +12,11 @@ import (
 // answers, has it. To Raft, the other acknowledgments are merely late.
 
 // voterProgress has the highest index that a voter has acknowledged in this term, and the highest that Raft knows of.
-type voterProgress struct{ acknowledgedIndex, releasedIndex uint64 }
+type voterProgress struct {
+	acknowledgedIndex, releasedIndex uint64
+	// awaitsFirstCommit marks a diverged voter that mayWipe keeps out until then, so that this commit cannot wait for it.
+	awaitsFirstCommit bool
+}
 
 // stepMessage passes message to Raft. Only an acknowledgment to meta's leader can be delayed.
 func (m *member) stepMessage(message *raftpb.Message) {
@@ -52,8 +56,9 @@ func (m *member) getCopiedIndex() uint64 {
 	}
 	indexes := append(make([]uint64, 0, 8), m.leading.voterProgress[m.replicaID].acknowledgedIndex)
 	for _, other := range m.configuration.peers {
-		if !other.isLearner && m.host.isReachable(other) {
-			indexes = append(indexes, m.leading.voterProgress[other.replicaID].acknowledgedIndex)
+		progress := m.leading.voterProgress[other.replicaID]
+		if !other.isLearner && m.host.isReachable(other) && (!progress.awaitsFirstCommit || m.leading.isEstablished) {
+			indexes = append(indexes, progress.acknowledgedIndex)
 		}
 	}
 	slices.Sort(indexes)
@@ -71,7 +76,8 @@ func (m *member) releaseCopiedEntries() {
 		if findMember(m.configuration.membership, replicaID) == nil {
 			delete(l.voterProgress, replicaID)
 		} else if index > progress.releasedIndex {
-			l.voterProgress[replicaID] = voterProgress{progress.acknowledgedIndex, index}
+			progress.releasedIndex = index
+			l.voterProgress[replicaID] = progress
 			m.stepLocal(messageFields{messageType: raftpb.MsgAppResp, from: replicaID, term: l.term, index: index})
 		}
 	}

@@ -152,3 +152,24 @@ func (e *episode) injectMetaFault() {
 		e.heal()
 	}
 }
+
+func TestMetaResumesWithAMemberThatWasRemovedWhileItWasDown(t *testing.T) {
+	for name, firstKilledIndex := range map[string]int{"leader is killed": 0, "leader survives": 1} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, func(t *testing.T, c *cluster) {
+				members := c.listMetasLeaderFirst()
+				c.kill(members[3:]...)
+				time.Sleep(6 * time.Second)
+				c.start(members[3])
+				time.Sleep(6 * time.Second)
+				require.Len(t, c.listMetaVoters(), 5)
+				c.writeValues(1, 3)
+				c.kill(members[firstKilledIndex:][:2]...)
+				time.Sleep(time.Second)
+				c.start(members[4])
+				c.writeValues(1, 1)
+				c.start(c.metas...)
+			})
+		})
+	}
+}

@@ -51,8 +51,16 @@ func (r metaResponses) findNewestChange() (newest *replicationpb.VoterChange) {
 
 // canElect reports whether a majority of the newest voters are running in epoch.
 func (r metaResponses) canElect(epoch uint32) bool {
-	voterIDs := r.getVoters(r.findNewestChange().GetNodeIds())
-	return 2*SurveyGroup(r.selectNodes(voterIDs), epoch).VoterCount > len(voterIDs)
+	newest := r.findNewestChange()
+	voterIDs := r.getVoters(newest.GetNodeIds())
+	voters := r.selectNodes(voterIDs)
+	// A member can have resumed a Raft ID that has been replaced.
+	if len(newest.GetReplicaIds()) > 0 && decodePosition(newest.GetPosition()).Epoch() == epoch {
+		voters = slices.DeleteFunc(voters, func(voter Response) bool {
+			return !slices.Contains(newest.GetReplicaIds(), voter.State.GetReport().GetReplicaId())
+		})
+	}
+	return 2*SurveyGroup(voters, epoch).VoterCount > len(voterIDs)
 }
 
 // checkQuorum returns nil if the source that the responders offer must hold every committed entry.

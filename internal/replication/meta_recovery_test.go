@@ -46,3 +46,15 @@ func TestMetaQuorumAlwaysIncludesTheLastCommit(t *testing.T) {
 		}
 	}
 }
+
+func TestMetaMemberWithAReplacedRaftIDCannotElect(t *testing.T) {
+	change := &replicationpb.VoterChange{Position: Position{Term: 1 << 32, Index: 9}.encode(), NodeIds: []uint32{1, 2, 3, 4, 5}, ReplicaIds: []uint64{1, 2, 3, 4, 5}}
+	for lastReplicaID, expected := range map[uint64]bool{3: true, 33: false} {
+		var responses []Response
+		for index, replicaID := range []uint64{1, 2, lastReplicaID} {
+			state := &replicationpb.ReplicaState{LastChange: change, Report: &replicationpb.ReplicaReport{ReplicaId: replicaID, Epoch: 1, IsVoter: true}}
+			responses = append(responses, Response{Node: Node{ID: uint32(index + 1)}, State: state})
+		}
+		require.Equal(t, expected, metaResponses{responses, make([]Node, 5)}.canElect(1), "replica ID %d", lastReplicaID)
+	}
+}

@@ -91,3 +91,34 @@ func TestEmptyMetaMembersAreNoQuorumAfterAForcedEpoch(t *testing.T) {
 		}
 	})
 }
+
+func TestForcedTimelineResumesBesideAVoterOnItsOldDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 5, 3)
+		c.writeValues(1, 10)
+		time.Sleep(time.Second)
+		c.crash(c.metas[0])
+		c.writeValues(1, 10)
+		time.Sleep(time.Second)
+		c.kill(c.metas[1:]...)
+		oldDisk, oldRuntimeFiles := c.metas[2].disk, c.metas[2].runtimeFiles
+		c.crash(c.metas[1:3]...)
+		c.metas[1].disk, c.metas[2].disk = newDisk(&c.counters), newDisk(&c.counters)
+		c.start(c.metas[:3]...)
+		time.Sleep(10 * time.Second)
+		coordinator := c.network.NewEndpoint(t.Context(), "store1").NewCoordinator()
+		survey, err := coordinator.SurveyMeta(t.Context(), c.metaAddresses)
+		require.NoError(t, err)
+		require.NoError(t, coordinator.ForceMetaEpoch(t.Context(), survey, []byte(`{"Groups": []}`)))
+		c.acknowledged[1] = c.acknowledged[1][:10]
+		time.Sleep(10 * time.Second)
+		require.Equal(t, []uint32{1, 2, 3}, c.listMetaVoters())
+
+		c.kill(c.metas[:3]...)
+		c.metas[2].disk, c.metas[2].runtimeFiles = oldDisk, oldRuntimeFiles
+		c.start(c.metas[2:]...)
+		time.Sleep(5 * time.Second)
+		c.start(c.metas[:2]...)
+		c.waitUntilHealthy()
+	})
+}

@@ -29,6 +29,13 @@ func listVoterNodeIDs(membership *replicationpb.Membership) []uint32 {
 	return slices.Compact(nodeIDs)
 }
 
+// listRemovedVoters returns the RemovedVoters of next, which follows previous.
+func listRemovedVoters(previous, next *replicationpb.Membership) []*replicationpb.Member {
+	return slices.DeleteFunc(slices.Concat(previous.GetRemovedVoters(), previous.GetMembers()), func(entry *replicationpb.Member) bool {
+		return entry.GetIsLearner() || slices.Contains(listVoterNodeIDs(next), entry.GetNode().GetId())
+	})
+}
+
 // findAbsentMetaVoter returns the next voter that meta's leader removes, or nil.
 func (m *member) findAbsentMetaVoter() *replicationpb.Member {
 	membership := m.configuration.membership
@@ -53,12 +60,16 @@ func (m *member) findAbsentMetaVoter() *replicationpb.Member {
 }
 
 // findMissingMetaVoter returns a placeholder for the only member that is not a voter, or nil. Four voters would all be
-// needed for a recovery, but five need any four. Its ID belongs to no process, and is replaced when the member returns.
+// needed for a recovery, but five need any four. It has the ID of the member's last voter, which votes again if the member
+// resumes it. Otherwise its ID belongs to no process, and is replaced when the member returns.
 func (m *member) findMissingMetaVoter() *replicationpb.Member {
 	assigned, peers := m.assignment.Load().GetVoters(), m.configuration.peers
 	if m.groupID != metaGroupID || len(peers)+1 <= minMetaVoterCount || len(listVoterNodeIDs(m.configuration.membership)) != len(assigned)-1 ||
 		slices.ContainsFunc(peers, func(other *peer) bool { return other.isLearner || !m.isCaughtUp(other) }) {
 		return nil
+	}
+	if removed := m.configuration.membership.GetRemovedVoters(); len(removed) > 0 {
+		return removed[0]
 	}
 	for _, node := range assigned {
 		if !slices.Contains(listVoterNodeIDs(m.configuration.membership), node.GetId()) {
@@ -70,9 +81,15 @@ func (m *member) findMissingMetaVoter() *replicationpb.Member {
 
 func decodeVoterChange(entry *raftpb.Entry) *replicationpb.VoterChange {
 	_, membership := decodeChangeEntry(entry)
-	return &replicationpb.VoterChange{
+	change := &replicationpb.VoterChange{
 		Position: getEntryPosition(entry).encode(), NodeIds: listVoterNodeIDs(membership), PreviousNodeIds: membership.GetPreviousVoterNodeIds(),
 	}
+	for _, voter := range membership.GetMembers() {
+		if !voter.GetIsLearner() {
+			change.ReplicaIds = append(change.ReplicaIds, voter.GetReplicaId())
+		}
+	}
+	return change
 }
 
 func isOlderChange(change, other *replicationpb.VoterChange) bool {

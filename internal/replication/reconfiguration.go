@@ -115,6 +115,7 @@ func (m *member) proposeChange(changeType raftpb.ConfChangeType, subject *replic
 	}
 	if m.groupID == metaGroupID {
 		next.PreviousVoterNodeIds = listVoterNodeIDs(m.configuration.membership)
+		next.RemovedVoters = listRemovedVoters(m.configuration.membership, next)
 	}
 	change, err := newChange(changeType, subject.GetReplicaId(), next)
 	if err == nil {

@@ -206,8 +206,10 @@ type Membership struct {
 	ClusterId uint64 `protobuf:"varint,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Set in a logged change of meta's group: the nodes that had a voter before it.
 	PreviousVoterNodeIds []uint32 `protobuf:"varint,6,rep,packed,name=previous_voter_node_ids,json=previousVoterNodeIds,proto3" json:"previous_voter_node_ids,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// In meta's group, the last voter of each node that has had one in this epoch, and has none. Release 0.4 drops the list.
+	RemovedVoters []*Member `protobuf:"bytes,7,rep,name=removed_voters,json=removedVoters,proto3" json:"removed_voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -282,14 +284,23 @@ func (x *Membership) GetPreviousVoterNodeIds() []uint32 {
 	return nil
 }
 
+func (x *Membership) GetRemovedVoters() []*Member {
+	if x != nil {
+		return x.RemovedVoters
+	}
+	return nil
+}
+
 // VoterChange is what the recovery of meta needs to know of a logged Membership.
 type VoterChange struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Position        *LogPosition           `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	NodeIds         []uint32               `protobuf:"varint,2,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
 	PreviousNodeIds []uint32               `protobuf:"varint,3,rep,packed,name=previous_node_ids,json=previousNodeIds,proto3" json:"previous_node_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// replica_ids has the voters' Raft IDs in the epoch of position. Release 0.4 omits it.
+	ReplicaIds    []uint64 `protobuf:"varint,4,rep,packed,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VoterChange) Reset() {
@@ -339,6 +350,13 @@ func (x *VoterChange) GetNodeIds() []uint32 {
 func (x *VoterChange) GetPreviousNodeIds() []uint32 {
 	if x != nil {
 		return x.PreviousNodeIds
+	}
+	return nil
+}
+
+func (x *VoterChange) GetReplicaIds() []uint64 {
+	if x != nil {
+		return x.ReplicaIds
 	}
 	return nil
 }
@@ -954,7 +972,7 @@ const file_internal_api_replicationpb_control_proto_rawDesc = "" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12+\n" +
 	"\x04node\x18\x02 \x01(\v2\x17.ordex.replication.NodeR\x04node\x12\x1d\n" +
 	"\n" +
-	"is_learner\x18\x03 \x01(\bR\tisLearner\"\xea\x01\n" +
+	"is_learner\x18\x03 \x01(\bR\tisLearner\"\xac\x02\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
@@ -963,11 +981,14 @@ const file_internal_api_replicationpb_control_proto_rawDesc = "" +
 	"\amembers\x18\x04 \x03(\v2\x19.ordex.replication.MemberR\amembers\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x05 \x01(\x04R\tclusterId\x125\n" +
-	"\x17previous_voter_node_ids\x18\x06 \x03(\rR\x14previousVoterNodeIds\"\x90\x01\n" +
+	"\x17previous_voter_node_ids\x18\x06 \x03(\rR\x14previousVoterNodeIds\x12@\n" +
+	"\x0eremoved_voters\x18\a \x03(\v2\x19.ordex.replication.MemberR\rremovedVoters\"\xb1\x01\n" +
 	"\vVoterChange\x12:\n" +
 	"\bposition\x18\x01 \x01(\v2\x1e.ordex.replication.LogPositionR\bposition\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\x12*\n" +
-	"\x11previous_node_ids\x18\x03 \x03(\rR\x0fpreviousNodeIds\"v\n" +
+	"\x11previous_node_ids\x18\x03 \x03(\rR\x0fpreviousNodeIds\x12\x1f\n" +
+	"\vreplica_ids\x18\x04 \x03(\x04R\n" +
+	"replicaIds\"v\n" +
 	"\n" +
 	"MetaRecord\x12\x1d\n" +
 	"\n" +
@@ -1075,30 +1096,31 @@ var file_internal_api_replicationpb_control_proto_goTypes = []any{
 var file_internal_api_replicationpb_control_proto_depIdxs = []int32{
 	12, // 0: ordex.replication.Member.node:type_name -> ordex.replication.Node
 	2,  // 1: ordex.replication.Membership.members:type_name -> ordex.replication.Member
-	1,  // 2: ordex.replication.VoterChange.position:type_name -> ordex.replication.LogPosition
-	4,  // 3: ordex.replication.MetaRecord.committed_change:type_name -> ordex.replication.VoterChange
-	3,  // 4: ordex.replication.MetaIdentity.membership:type_name -> ordex.replication.Membership
-	1,  // 5: ordex.replication.MetaIdentity.acknowledged:type_name -> ordex.replication.LogPosition
-	2,  // 6: ordex.replication.JoinRequest.member:type_name -> ordex.replication.Member
-	1,  // 7: ordex.replication.JoinRequest.applied:type_name -> ordex.replication.LogPosition
-	3,  // 8: ordex.replication.Admission.membership:type_name -> ordex.replication.Membership
-	1,  // 9: ordex.replication.Admission.applied:type_name -> ordex.replication.LogPosition
-	1,  // 10: ordex.replication.SnapshotHeader.position:type_name -> ordex.replication.LogPosition
-	3,  // 11: ordex.replication.SnapshotHeader.membership:type_name -> ordex.replication.Membership
-	4,  // 12: ordex.replication.SnapshotHeader.committed_change:type_name -> ordex.replication.VoterChange
-	0,  // 13: ordex.replication.ControlRequest.action:type_name -> ordex.replication.ControlRequest.Action
-	1,  // 14: ordex.replication.ControlRequest.required:type_name -> ordex.replication.LogPosition
-	3,  // 15: ordex.replication.ControlRequest.membership:type_name -> ordex.replication.Membership
-	13, // 16: ordex.replication.ReplicaState.report:type_name -> ordex.replication.ReplicaReport
-	1,  // 17: ordex.replication.ReplicaState.last:type_name -> ordex.replication.LogPosition
-	5,  // 18: ordex.replication.ReplicaState.meta_record:type_name -> ordex.replication.MetaRecord
-	4,  // 19: ordex.replication.ReplicaState.last_change:type_name -> ordex.replication.VoterChange
-	12, // 20: ordex.replication.ReplicaState.members:type_name -> ordex.replication.Node
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	2,  // 2: ordex.replication.Membership.removed_voters:type_name -> ordex.replication.Member
+	1,  // 3: ordex.replication.VoterChange.position:type_name -> ordex.replication.LogPosition
+	4,  // 4: ordex.replication.MetaRecord.committed_change:type_name -> ordex.replication.VoterChange
+	3,  // 5: ordex.replication.MetaIdentity.membership:type_name -> ordex.replication.Membership
+	1,  // 6: ordex.replication.MetaIdentity.acknowledged:type_name -> ordex.replication.LogPosition
+	2,  // 7: ordex.replication.JoinRequest.member:type_name -> ordex.replication.Member
+	1,  // 8: ordex.replication.JoinRequest.applied:type_name -> ordex.replication.LogPosition
+	3,  // 9: ordex.replication.Admission.membership:type_name -> ordex.replication.Membership
+	1,  // 10: ordex.replication.Admission.applied:type_name -> ordex.replication.LogPosition
+	1,  // 11: ordex.replication.SnapshotHeader.position:type_name -> ordex.replication.LogPosition
+	3,  // 12: ordex.replication.SnapshotHeader.membership:type_name -> ordex.replication.Membership
+	4,  // 13: ordex.replication.SnapshotHeader.committed_change:type_name -> ordex.replication.VoterChange
+	0,  // 14: ordex.replication.ControlRequest.action:type_name -> ordex.replication.ControlRequest.Action
+	1,  // 15: ordex.replication.ControlRequest.required:type_name -> ordex.replication.LogPosition
+	3,  // 16: ordex.replication.ControlRequest.membership:type_name -> ordex.replication.Membership
+	13, // 17: ordex.replication.ReplicaState.report:type_name -> ordex.replication.ReplicaReport
+	1,  // 18: ordex.replication.ReplicaState.last:type_name -> ordex.replication.LogPosition
+	5,  // 19: ordex.replication.ReplicaState.meta_record:type_name -> ordex.replication.MetaRecord
+	4,  // 20: ordex.replication.ReplicaState.last_change:type_name -> ordex.replication.VoterChange
+	12, // 21: ordex.replication.ReplicaState.members:type_name -> ordex.replication.Node
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_replicationpb_control_proto_init() }
