@@ -84,6 +84,11 @@ func (l *lockRows) next(isRequired bool) (event, error) {
 			l.heldEvent = eventPending
 			l.heldRow.restore(row)
 			if e != eventRow {
+				if l.input.err == nil && l.skippedCount > 0 && l.limit.rowsToEmit > 0 {
+					if err := l.limit.step.Locker.CheckShortResult(l.limit.query.context); err != nil {
+						return eventPending, err
+					}
+				}
 				l.beginGroup()
 				return e, l.input.err
 			}

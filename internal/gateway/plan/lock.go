@@ -13,4 +13,6 @@ type RowLocker interface {
 	MaySkipRows() bool
 	// LockRows locks the first maxCount of rowCount rows that it does not skip, and returns their indexes.
 	LockRows(ctx *expr.Context, rowCount int, loadRow func(index int) []types.Datum, maxCount int) ([]int, error)
+	// CheckShortResult follows the last row, if LockRows has skipped some and the limit is not reached. Its error ends the query.
+	CheckShortResult(ctx *expr.Context) error
 }

@@ -33,6 +33,7 @@ func (c *Command) chooseLocks(request *storepb.PrepareRequest, writes []storepb.
 				return nil, &storepb.Outcome{Code: storepb.Code_CODE_CONFLICT, Key: bytes.Clone(write.Key)}
 			}
 			isAvailable = !isConflict || !request.LocksOnConflict
+			outcome.HasSkippedChanges = outcome.HasSkippedChanges || !isAvailable
 		}
 		for _, holder := range sortHolders(held.blockers) {
 			AddBlocker(outcome, holder.Transaction)

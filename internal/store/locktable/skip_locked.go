@@ -27,6 +27,7 @@ func (a *acquisition) lockAvailable(writes []storepb.Write) (*storepb.Outcome, e
 			return nil, err
 		case result.holders != nil || isConflict && a.LocksOnConflict:
 			a.unlock(write)
+			outcome.HasSkippedChanges = outcome.HasSkippedChanges || result.holders == nil
 			outcome.SkippedRanks = append(outcome.SkippedRanks, rank)
 		case rank >= options.RankLimit:
 		case isConflict:

@@ -1,6 +1,7 @@
 package transaction_test
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 	"sync"
@@ -39,6 +40,7 @@ func TestDeferredWrites(t *testing.T) {
 	t.Run("RowOfUndecidedWriterIsNotStale", f.testRowOfUndecidedWriter)
 	t.Run("RowOfDeposedLeaderIsIgnored", f.testDeposedLeader)
 	t.Run("TentativeSnapshotIsPinnedBeforeTheTransactionBegins", f.testTentativeSnapshotIsPinned)
+	t.Run("ShortResultOmitsNoFreeKey", f.testShortResult)
 	t.Run("LostLocksFailTheCommit", f.testLostLocks)
 	t.Run("WriteWithoutItsLockGivesNoAnswer", f.testWriteWithLostLock)
 	t.Run("LostLockOfMovedKeyFailsTheCommit", f.testLostLockOfMovedKey)
@@ -283,6 +285,32 @@ func (f writeFixture) testTentativeSnapshotIsPinned(t *testing.T) {
 	err = kvtest.CommitWrites(t.Context(), f.client, func(w *kv.Transaction) { w.LockWithoutWaiting(key, storepb.LockMode_LOCK_MODE_UPDATE) })
 	require.ErrorAs(t, err, new(*kv.LockUnavailableError))
 	require.NoError(t, writes.Commit(t.Context()))
+}
+
+func (f writeFixture) testShortResult(t *testing.T) {
+	key, _ := f.createRows(t)
+	reader, claim := kvtest.BeginReader(t, f.client), readCommitted
+	writes := f.client.BeginTransaction(reader)
+	claim.WaitsOnlyForRows = true
+	for {
+		writes.BeginStatement(claim)
+		// The key changes during each attempt that does not hold it.
+		_ = kvtest.CommitWrites(t.Context(), f.client, func(w *kv.Transaction) {
+			w.LockWithoutWaiting(key, storepb.LockMode_LOCK_MODE_UPDATE)
+			w.Put(key, []byte("new"))
+		})
+		indexes, err := writes.LockAvailable(t.Context(), [][]byte{key}, storepb.LockMode_LOCK_MODE_UPDATE, 1)
+		if err == nil && len(indexes) == 0 {
+			err = writes.CheckShortResult()
+		}
+		if err = cmp.Or(err, writes.EndStatement(t.Context())); err == nil {
+			require.Equal(t, []int{0}, indexes)
+			return
+		}
+		require.ErrorIs(t, err, kv.ErrRestartStatement)
+		require.NoError(t, writes.RestartStatement(t.Context()))
+		require.NoError(t, reader.Begin(t.Context()))
+	}
 }
 
 func (f writeFixture) testLostLocks(t *testing.T) {

@@ -53,6 +53,8 @@ type statementWaits struct {
 	deadlocked           *storepb.Outcome
 	deadlockRestartCount int
 	hasRestartedEarly    bool
+	// hasMissedRows reports a restart by CheckShortResult.
+	hasMissedRows bool
 }
 
 func (w *statementWaits) getStartTime() int64 {

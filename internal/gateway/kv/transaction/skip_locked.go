@@ -63,7 +63,17 @@ func (t *Transaction) LockAvailable(ctx context.Context, keys [][]byte, mode sto
 
 func (t *Transaction) skipsChangedKeys() bool {
 	isInstant := t.statement.WaitsOnlyForRows && t.waiter.recordedKey == nil && monotonic.Now()-t.statement.startTime < maxInstantSkipAge
-	return isInstant || t.restartCount >= maxSkipRestartCount
+	return isInstant && !t.waiter.hasMissedRows || t.restartCount >= maxSkipRestartCount
+}
+
+// CheckShortResult follows the last LockAvailable of a statement that has got fewer keys than it asked for. It returns ErrRestartStatement
+// if one was skipped although nobody held it any more. The next attempt locks such keys.
+func (t *Transaction) CheckShortResult() error {
+	if !t.statement.hasSkippedChanges || t.restartCount >= maxSkipRestartCount {
+		return nil
+	}
+	t.waiter.hasMissedRows = true
+	return t.Fail(ErrRestartStatement)
 }
 
 // useCheckedLock reports whether write needs no request. The leader must know of an insert or a deletion.
@@ -185,6 +195,8 @@ func (f *flush) checkSkippedKeys(ctx context.Context, request *writeRequest) (is
 		_, err := client.RefreshView(ctx)
 		return false, err
 	}
+	statement := &f.transaction.statement
+	statement.hasSkippedChanges = statement.hasSkippedChanges || request.outcome.HasSkippedChanges
 	if len(request.outcome.Blockers) == 0 {
 		return true, f.convertOutcome(request)
 	}
@@ -193,6 +205,7 @@ func (f *flush) checkSkippedKeys(ctx context.Context, request *writeRequest) (is
 		return !f.statement.restartsOnConflict() || r.CommitTimestamp <= f.statement.readTimestamp
 	})
 	if err != nil || !isOutdated {
+		statement.hasSkippedChanges = statement.hasSkippedChanges || len(resolutions) > 0
 		return true, err
 	}
 	return false, client.applyResolutions(ctx, request.groupID, resolutions, nil)

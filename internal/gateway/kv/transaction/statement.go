@@ -47,6 +47,8 @@ type Statement struct {
 	isTentative bool
 	// isRowUnqualified reports that the leader has refused EscrowUpdate for the values of its row.
 	isRowUnqualified bool
+	// hasSkippedChanges reports that LockAvailable has skipped a key whose last holder had committed.
+	hasSkippedChanges bool
 }
 
 func (s *Statement) restartsOnConflict() bool { return s.IsRestartable && s.MayChangeSnapshot }

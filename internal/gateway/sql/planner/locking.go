@@ -18,6 +18,8 @@ import (
 type LockTaker interface {
 	// LockRows is plan.RowLocker.LockRows. The offsets of locks refer to rows.
 	LockRows(locks []RowLock, rows [][]types.Datum, maxCount int) ([]int, error)
+	// CheckShortResult is plan.RowLocker.CheckShortResult.
+	CheckShortResult() error
 }
 
 // rowLocks implements plan.RowLocker.
@@ -44,6 +46,10 @@ func (r *rowLocks) LockRows(ctx *expr.Context, rowCount int, loadRow func(index 
 		}
 	}
 	return ctx.Session.(LockTaker).LockRows(r.locks, rows, maxCount)
+}
+
+func (r *rowLocks) CheckShortResult(ctx *expr.Context) error {
+	return ctx.Session.(LockTaker).CheckShortResult()
 }
 
 func (r *rowLocks) String() string {

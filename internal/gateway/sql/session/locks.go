@@ -45,6 +45,9 @@ func (h functionHost) ReleaseAllAdvisoryLocks() error {
 	})
 }
 
+// CheckShortResult implements planner.LockTaker.
+func (h functionHost) CheckShortResult() error { return h.transaction.GetWrites().CheckShortResult() }
+
 func (h functionHost) ListLocks() ([]*metapb.LockStatus, error) {
 	return h.engine.registry.ListLocks(h.getContext(), &metapb.LockListRequest{IncludesGranted: true})
 }
