@@ -3,8 +3,10 @@ package migrate
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	_ "embed"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 )
 
 //go:embed roles.sql
@@ -25,6 +28,67 @@ type roleObject struct {
 	Problem  string
 	// Setting takes the place of Statements. Its Target is SQL.
 	Setting *struct{ Target, Name, Value string }
+	// Revocations has a statement that undoes each right that it confers.
+	Revocations []string
+	// Verifier is the password of a role, or empty.
+	Verifier string
+}
+
+// accessRecord is the access that the roles had in the source when they were copied.
+type accessRecord struct {
+	Revocations []string
+	// VerifierDigests has the roles that the migration has created, by their quoted names.
+	VerifierDigests map[string]string
+}
+
+func (r *roleObject) getVerifierDigest() string {
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(r.Verifier)))
+}
+
+func newAccessRecord(roles []*roleObject) accessRecord {
+	record := accessRecord{VerifierDigests: map[string]string{}}
+	for _, role := range roles {
+		if role.AcceptedStatement != "" {
+			record.Revocations = append(record.Revocations, role.Revocations...)
+		}
+		if role.AcceptedStatement != "" && role.Verifier != "" {
+			record.VerifierDigests[role.Name] = role.getVerifierDigest()
+		}
+	}
+	return record
+}
+
+// revokeLostAccess takes from the roles of the target what they have lost in the source during the migration, a password included.
+func (s *session) revokeLostAccess(ctx context.Context) error {
+	record, err := queryValue[accessRecord](ctx, s.target, "SELECT access_record::json FROM ordex_migration.state")
+	if err != nil {
+		return err
+	}
+	p := &prober{}
+	roles, err := s.listRoles(ctx, p)
+	if err != nil {
+		return err
+	}
+	statements, canReadVerifiers := record.Revocations, len(p.findings) == 0
+	for _, role := range roles {
+		statements = slices.DeleteFunc(statements, func(statement string) bool { return slices.Contains(role.Revocations, statement) })
+	}
+	for _, role := range roles {
+		if digest := record.VerifierDigests[role.Name]; canReadVerifiers && role.Kind == "role" && digest != "" && digest != role.getVerifierDigest() {
+			// The target refuses an MD5 verifier.
+			password := "NULL"
+			if strings.HasPrefix(role.Verifier, "SCRAM-SHA-256$") {
+				password = sqlclient.QuoteText(role.Verifier)
+			}
+			statements = append(statements, "ALTER ROLE "+role.Name+" PASSWORD "+password)
+		}
+	}
+	for _, statement := range statements {
+		if err := executeDefinition(ctx, s.target, statement); err != nil && !hasCode(err, pgerrcode.UndefinedObject) {
+			return fmt.Errorf("repeat a change of the source's roles: %w", err)
+		}
+	}
+	return nil
 }
 
 // accessFindingsQuery lists the restrictions of the source that the target would not have. It takes the names of the

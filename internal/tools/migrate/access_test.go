@@ -3,11 +3,14 @@ package migrate
 import (
 	"fmt"
 	"net/url"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 )
 
@@ -65,4 +68,23 @@ func TestNamesThatConferPrivilegesInTargetAreRefused(t *testing.T) {
 		CREATE VIEW report AS TABLE orders; ALTER VIEW report OWNER TO pg_monitor`)
 	f.target.MustRun("CREATE ROLE staff SUPERUSER; CREATE ROLE former_user LOGIN")
 	assert.Subset(t, f.listFindings(), []string{"error: role staff", "unsupported: role former_user", "error: schema ordex_migration", "error: owner of view public.report"})
+}
+
+func TestAccessThatIsLostDuringMigrationIsRevoked(t *testing.T) {
+	f := newFixture(t, smallSchema+`; CREATE ROLE staff; CREATE ROLE app LOGIN PASSWORD 'leaked' IN ROLE staff; CREATE ROLE former_admin SUPERUSER LOGIN;
+		CREATE ROLE former_user LOGIN; CREATE ROLE clerk IN ROLE staff`)
+	f.startFollowing()
+	f.source.MustRun("REVOKE staff FROM app; ALTER ROLE app PASSWORD 'secret'; ALTER ROLE former_admin NOSUPERUSER; DROP ROLE former_user")
+	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+	f.target.Expect("SELECT rolname, rolcanlogin, rolsuper, pg_has_role(rolname, 'staff', 'MEMBER') FROM pg_roles WHERE rolname ~ '^(app|clerk|former)' ORDER BY 1",
+		"app|t|f|f\nclerk|f|f|t\nformer_admin|t|f|f\nformer_user|f|f|f")
+	f.connectToTarget("app").Expect("SELECT 1", "1")
+}
+
+func TestSettingsOfServerAreReported(t *testing.T) {
+	t.Parallel()
+	server := clustertest.StartPostgres(t, slices.Concat(sourceServerSettings, []string{"timezone=Asia/Tokyo", "search_path=sales", "lock_timeout=5s"})...)
+	findings := newFixtureWithSource(t, server.DSN, "ALTER DATABASE postgres SET lock_timeout = '1s'").listFindings()
+	assert.ElementsMatch(t, []string{"note: setting TimeZone", "note: setting search_path"},
+		slices.DeleteFunc(findings, func(finding string) bool { return !strings.Contains(finding, "setting") }))
 }

@@ -93,8 +93,7 @@ func (s *session) beginSchemaCreation(ctx context.Context) ([]Finding, error) {
 	if err != nil {
 		return nil, fmt.Errorf("compare the roles of both databases: %w", err)
 	}
-	roles, err := s.listRoles(ctx, p)
-	if err != nil {
+	if s.roles, err = s.listRoles(ctx, p); err != nil {
 		return nil, fmt.Errorf("list the roles of the source: %w", err)
 	}
 	objects, err := s.listSourceObjects(ctx)
@@ -104,18 +103,45 @@ func (s *session) beginSchemaCreation(ctx context.Context) ([]Finding, error) {
 	if err := executeStatement(ctx, s.target, "BEGIN; "+createStateTables); err != nil {
 		return nil, err
 	}
-	if s.objects, err = p.createSchema(ctx, roles, objects); err != nil {
+	if s.objects, err = p.createSchema(ctx, s.roles, objects); err != nil {
 		return nil, err
 	}
 	failbackFindings, err := s.listFailbackFindings(ctx)
 	if err != nil {
 		return nil, err
 	}
+	settingFindings, err := s.listSettingFindings(ctx)
+	if err != nil {
+		return nil, err
+	}
 	findings, err := s.listSourceFindings(ctx)
-	findings = slices.Concat(findings, accessFindings, p.findings, failbackFindings)
+	findings = slices.Concat(findings, accessFindings, p.findings, failbackFindings, settingFindings)
 	order := []Severity{SeverityError, SeverityUnsupported, SeverityNote}
 	slices.SortStableFunc(findings, func(a, b Finding) int { return slices.Index(order, a.Severity) - slices.Index(order, b.Severity) })
 	return findings, err
+}
+
+// serverSettingsQuery lists the settings of the whole source that change the behavior of applications, unless they have Ordex's default.
+const serverSettingsQuery = `SELECT 'note', 'setting ' || name, format('it is %L for the whole server, which is not copied', reset_val || coalesce(unit, '')),
+		'Set it with ALTER DATABASE in Ordex, if the application depends on it.'
+	FROM pg_settings WHERE reset_val <> boot_val AND NOT EXISTS (SELECT FROM pg_db_role_setting, pg_options_to_table(setconfig)
+			WHERE option_name = name AND setrole IN (0, to_regrole(quote_ident(session_user))) AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())))
+		AND source <> 'client' AND name IN ('TimeZone', 'DateStyle', 'IntervalStyle', 'search_path', 'default_text_search_config', 'default_transaction_isolation', 'extra_float_digits',
+			'bytea_output', 'standard_conforming_strings', 'statement_timeout', 'lock_timeout', 'idle_in_transaction_session_timeout')
+		AND reset_val NOT IN ('UTC', 'Etc/UTC', 'pg_catalog.english')`
+
+// listSettingFindings needs a connection without the settings of the migration.
+func (s *session) listSettingFindings(ctx context.Context) ([]Finding, error) {
+	connection, err := pgx.Connect(ctx, s.SourceDSN)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close(ctx)
+	if err := executeStatement(ctx, connection, "SET search_path = pg_catalog"); err != nil {
+		return nil, err
+	}
+	rows, _ := connection.Query(ctx, serverSettingsQuery) // CollectRows returns the error.
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[Finding])
 }
 
 func (s *session) listSourceFindings(ctx context.Context) ([]Finding, error) {

@@ -167,6 +167,9 @@ func (s *session) finishMigration(ctx context.Context, quietPeriod time.Duration
 	if err := s.checkSchemaAndRewrites(ctx); err != nil {
 		return s.explainByCutover(ctx, err)
 	}
+	if err := s.revokeLostAccess(ctx); err != nil {
+		return err
+	}
 	return s.updateLockedState(ctx, func(next *state) error {
 		// Another cutover may have finished, or have failed and dropped the fence.
 		if hasFence, err := s.hasFence(ctx); !hasFence || next.isAfterCutover() || next.changedPosition != latest.changedPosition {

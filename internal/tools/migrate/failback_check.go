@@ -5,10 +5,14 @@ import (
 	"slices"
 )
 
-// forcedSecurityQuery takes the OIDs of a table's members. From version 16 on, a subscription writes as the table's
+// ownerProblemQuery takes the OIDs of a table's members. From version 16 on, a subscription writes to all as the table's
 // owner. Its option run_as_owner would run the owner's triggers and functions as a superuser.
-const forcedSecurityQuery = `SELECT EXISTS (SELECT FROM pg_class c JOIN pg_roles r ON r.oid = relowner WHERE c.oid = ANY ($1)
-		AND relrowsecurity AND relforcerowsecurity AND NOT (rolsuper OR rolbypassrls) AND current_setting('server_version_num')::int >= 160000)`
+const ownerProblemQuery = `SELECT coalesce(min(CASE
+		WHEN c.relrowsecurity AND NOT rolbypassrls AND (c.relforcerowsecurity OR NOT pg_has_role(r.oid, c.relowner, 'USAGE'))
+			THEN format('row security applies to its owner in %s, which stops a subscription', c.oid::regclass)
+		WHEN NOT has_table_privilege(r.oid, c.oid, 'INSERT') THEN format('its owner lacks the privileges to write to %s', c.oid::regclass) END), '')
+	FROM pg_class c, pg_class root JOIN pg_roles r ON r.oid = root.relowner
+	WHERE c.oid = ANY ($1::oid[]) AND root.oid = ($1::oid[])[1] AND NOT rolsuper AND current_setting('server_version_num')::int >= 160000`
 
 // findFailbackProblem returns why the source could not apply the changes of t, or "". targetNames has its columns in the target.
 func (s *session) findFailbackProblem(ctx context.Context, t *table, targetNames []string) (problem string, err error) {
@@ -20,10 +24,7 @@ func (s *session) findFailbackProblem(ctx context.Context, t *table, targetNames
 	if t.needsAllOldValues() && t.hasGeneratedColumn(targetNames) {
 		return "it has a generated column, and no primary key as its replica identity", nil
 	}
-	if isForced, err := queryValue[bool](ctx, s.source, forcedSecurityQuery, t.listMemberOIDs()); isForced || err != nil {
-		return "it has FORCE ROW LEVEL SECURITY, which stops a subscription", err
-	}
-	return "", nil
+	return queryValue[string](ctx, s.source, ownerProblemQuery, t.listMemberOIDs())
 }
 
 // listFailbackFindings returns a note for each table that rules a failback out.

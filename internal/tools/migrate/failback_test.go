@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -72,13 +73,16 @@ func TestFailbackReportsStoppedSubscription(t *testing.T) {
 }
 
 func TestTablesThatCannotFailBackAreRefused(t *testing.T) {
-	f := newFixture(t, smallSchema+"; CREATE ROLE app; ALTER TABLE orders OWNER TO app, ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY")
+	f := newFixture(t, smallSchema+"; CREATE ROLE app; ALTER TABLE orders OWNER TO app, ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;"+
+		"CREATE TABLE events (id int) PARTITION BY LIST (id); CREATE TABLE events_other PARTITION OF events DEFAULT; ALTER TABLE events OWNER TO app")
 	f.target.MustRun("CREATE TABLE log (line text, logged_at timestamptz DEFAULT now())")
 	findings, err := Check(f.ctx, f.options)
 	require.NoError(t, err)
-	assert.Contains(t, findings[len(findings)-1].Problem, "it cannot fail back, since it has FORCE ROW LEVEL SECURITY")
+	for _, problem := range []string{"row security applies to its owner in public.orders", "its owner lacks the privileges to write to public.events_other", "its column logged_at is only in Ordex"} {
+		assert.Contains(t, fmt.Sprint(findings), "it cannot fail back, since "+problem)
+	}
 	f.startFollowing()
-	require.ErrorContains(t, Cutover(f.ctx, f.options, 0, f.options.TargetDSNs[0]), "its column logged_at is only in Ordex")
+	require.ErrorContains(t, Cutover(f.ctx, f.options, 0, f.options.TargetDSNs[0]), "table public.events: it cannot fail back")
 }
 
 func TestMigrationAfterFailbackCopiesAgain(t *testing.T) {

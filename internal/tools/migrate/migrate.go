@@ -111,6 +111,8 @@ type session struct {
 	state          state
 	// objects is the source's schema when the migration began.
 	objects []*object
+	// roles is set only in the attempt that creates them.
+	roles []*roleObject
 	// failedScanCounts has, by a table's name, how many snapshots the source has invalidated by truncating or rewriting it.
 	failedScanCounts map[string]int
 }

@@ -22,11 +22,11 @@ const (
 
 	createStateTables = `CREATE SCHEMA ordex_migration;
 		CREATE TABLE ordex_migration.state (format int PRIMARY KEY, name text, phase text, applied_position bigint, changed_position bigint, stop_position bigint,
-			last_commit_position bigint DEFAULT 0, last_commit_time bigint DEFAULT 0, publication_version text DEFAULT '');
+			last_commit_position bigint DEFAULT 0, last_commit_time bigint DEFAULT 0, publication_version text DEFAULT '', access_record text DEFAULT '{}');
 		CREATE TABLE ordex_migration.objects (index int PRIMARY KEY, definition text)`
 	// addStateColumns completes the state of a migration that release 0.4 has started.
 	addStateColumns = `ALTER TABLE ordex_migration.state ADD IF NOT EXISTS last_commit_position bigint DEFAULT 0,
-		ADD IF NOT EXISTS last_commit_time bigint DEFAULT 0, ADD IF NOT EXISTS publication_version text DEFAULT ''`
+		ADD IF NOT EXISTS last_commit_time bigint DEFAULT 0, ADD IF NOT EXISTS publication_version text DEFAULT '', ADD IF NOT EXISTS access_record text DEFAULT '{}'`
 
 	phaseCopying = "copying"
 	// In phaseAligning, the tables are at different snapshots, or their foreign keys are being validated.
@@ -74,8 +74,12 @@ func (s *session) insertState(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return executeStatement(ctx, s.target, "INSERT INTO ordex_migration.state VALUES ($1, $2, $3, 0, 0, 0)",
-		stateFormat, namePrefix+strings.ToLower(rand.Text()[:10]), phaseCopying)
+	record, err := json.Marshal(newAccessRecord(s.roles))
+	if err != nil {
+		return err
+	}
+	return executeStatement(ctx, s.target, "INSERT INTO ordex_migration.state VALUES ($1, $2, $3, 0, 0, 0, 0, 0, '', $4)",
+		stateFormat, namePrefix+strings.ToLower(rand.Text()[:10]), phaseCopying, string(record))
 }
 
 // loadState reads the state with lockingClause. FOR UPDATE waits for a commit whose outcome is unknown.
