@@ -2,7 +2,7 @@
 
 - **Found by:** An independent tester of migration (a model).
 - **Symptom:** `UPDATE ... SET position = position + 1` of 80,000 rows stopped `start` with 23505.
-- **Cause:** A transaction is divided at 16 MiB, and at a `TRUNCATE`. A deferrable key need not hold there.
+- **Cause:** A transaction was divided at 16 MiB, and at a `TRUNCATE`. A deferrable key need not hold there.
 - **Fix:** The changes of such a table move to the transaction's last batch, whose deletions are divided instead.
 - **Rejected:** Adding the key at the cutover: its index would be built in the pause, and a primary key would rewrite the table.
 - **Test:** `TestTransactionIsNotDividedWithinDeferrableKey`.

@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
@@ -59,6 +60,15 @@ type truncation struct {
 
 func newBatch() *batch { return &batch{changes: map[*table]*tableChanges{}} }
 
+func (b *batch) addTruncation(added truncation) {
+	isEqual := func(t truncation) bool {
+		return t.condition == added.condition && slices.Equal(t.tableNames, added.tableNames)
+	}
+	if !slices.ContainsFunc(b.truncations, isEqual) {
+		b.truncations = append(b.truncations, added)
+	}
+}
+
 func (b *batch) getChanges(t *table) *tableChanges {
 	if b.changes[t] == nil {
 		b.changes[t] = &tableChanges{table: t, insertionsByIdentity: map[string]*insertion{}}
@@ -72,6 +82,9 @@ type tableChanges struct {
 	deletions            []row
 	insertions           []*insertion
 	insertionsByIdentity map[string]*insertion
+	// memberOID is the table or partition of the change that is being decoded. deletionMemberOIDs has it for each deletion.
+	memberOID          uint32
+	deletionMemberOIDs []uint32
 }
 
 type insertion struct {
@@ -79,7 +92,8 @@ type insertion struct {
 	// copyCount is 0 after a deletion, and can exceed 1 in a table without a key.
 	copyCount int
 	// origin is the key of the deleted row that has the unchanged values.
-	origin row
+	origin    row
+	memberOID uint32
 }
 
 func (c *tableChanges) getIdentity(values row) row { return values[:len(c.getIdentityColumns())] }
@@ -92,18 +106,32 @@ func (c *tableChanges) insertRow(values, origin row) {
 		c.insertionsByIdentity[identity] = inserted
 		c.insertions = append(c.insertions, inserted)
 	}
-	*inserted = insertion{values, inserted.copyCount + 1, origin}
+	*inserted = insertion{values, inserted.copyCount + 1, origin, c.memberOID}
 }
 
 // deleteRow returns the insertion that it cancels, or nil.
 func (c *tableChanges) deleteRow(values row) *insertion {
 	inserted := c.insertionsByIdentity[c.getIdentity(values).encode()]
 	if inserted == nil || inserted.copyCount == 0 {
-		c.deletions = append(c.deletions, c.getIdentity(values))
+		c.deletions, c.deletionMemberOIDs = append(c.deletions, c.getIdentity(values)), append(c.deletionMemberOIDs, c.memberOID)
 		return nil
 	}
 	inserted.copyCount--
 	return inserted
+}
+
+// discardMember removes the changes of memberOID, whose truncation supersedes them.
+func (c *tableChanges) discardMember() {
+	deletions, memberOIDs := c.deletions, c.deletionMemberOIDs
+	c.deletions, c.deletionMemberOIDs = deletions[:0], memberOIDs[:0]
+	for index, oid := range memberOIDs {
+		if oid != c.memberOID {
+			c.deletions, c.deletionMemberOIDs = append(c.deletions, deletions[index]), append(c.deletionMemberOIDs, oid)
+		}
+	}
+	isOfMember := func(inserted *insertion) bool { return inserted.memberOID == c.memberOID }
+	c.insertions = slices.DeleteFunc(c.insertions, isOfMember)
+	maps.DeleteFunc(c.insertionsByIdentity, func(_ string, inserted *insertion) bool { return isOfMember(inserted) })
 }
 
 // updateRow takes nil as oldValues if the identity is unchanged.

@@ -40,8 +40,6 @@ type decoder struct {
 	// position follows the last decoded transaction. begin is nil between transactions.
 	position, stopPosition pglogrepl.LSN
 	begin                  *pglogrepl.BeginMessage
-	// truncations begin the next batch.
-	truncations []truncation
 	// The stream begins at confirmedPosition, and so repeats some transactions that the target has. lastCommit is the last one sent.
 	confirmedPosition pglogrepl.LSN
 	lastCommit        commit
@@ -64,10 +62,10 @@ func (d *decoder) decodeMessages(ctx context.Context, done <-chan struct{}, mess
 		input, output := messages, d.batches
 		// Only a large transaction is divided, since the target commits nothing until a batch ends between two.
 		isFull := d.batch.sizeBytes >= maxBatchBytes || d.begin == nil && d.batch.sizeBytes >= maxBatchBytes/2
-		if isFull || d.truncations != nil || d.position == d.stopPosition {
+		if isFull || d.position == d.stopPosition {
 			input = nil
 		}
-		if !isFull && d.truncations == nil && d.batch.endPosition == 0 {
+		if !isFull && d.batch.endPosition == 0 {
 			output = nil
 		}
 		if output != nil && d.begin != nil {
@@ -78,7 +76,6 @@ func (d *decoder) decodeMessages(ctx context.Context, done <-chan struct{}, mess
 			err = d.decodeMessage(ctx, message)
 		case output <- d.batch:
 			d.batch, d.nextBatch = d.nextBatch, newBatch()
-			d.batch.truncations, d.batch.changeCount, d.truncations = d.truncations, len(d.truncations), nil
 		case <-ticks:
 			err = d.monitorSource(ctx)
 		case <-done:
@@ -89,10 +86,10 @@ func (d *decoder) decodeMessages(ctx context.Context, done <-chan struct{}, mess
 }
 
 // postponeDeferrableChanges precedes the division of a transaction. The keys of the target are immediate, so the changes of
-// a table with a deferrable one must be applied together. The source checks such a key before it truncates its table.
+// a table with a deferrable one must be applied together.
 func (d *decoder) postponeDeferrableChanges() {
 	for t, changes := range d.batch.changes {
-		if t.HasDeferrableKey && !slices.ContainsFunc(d.truncations, func(next truncation) bool { return slices.Contains(next.tableNames, t.Name) }) {
+		if t.HasDeferrableKey {
 			d.nextBatch.changes[t] = changes
 			delete(d.batch.changes, t)
 		}
@@ -241,7 +238,9 @@ func (d *decoder) countChange(relationID uint32, sizeBytes int) (relation, *tabl
 	}
 	d.batch.changeCount++
 	d.batch.sizeBytes += sizeBytes + changeOverheadBytes
-	return r, d.batch.getChanges(r.table)
+	changes := d.batch.getChanges(r.table)
+	changes.memberOID = r.member.OID
+	return r, changes
 }
 
 // convertTuple returns nil for nil. An old tuple has values only for the replica identity.
@@ -261,24 +260,28 @@ func (r relation) convertTuple(tuple *pglogrepl.TupleData, isOld bool) row {
 	return values
 }
 
-// decodeTruncation turns the truncation of some partitions of a table into a DELETE.
+// decodeTruncation turns the truncation of some partitions of a table into a DELETE. It does not end the batch, which
+// would apply frequent truncations more slowly than they arrive.
 func (d *decoder) decodeTruncation(relationIDs []uint32) error {
 	var names []string
 	for _, relationID := range relationIDs {
-		r := d.relations[relationID]
+		r, changes := d.countChange(relationID, 0)
+		if changes == nil {
+			continue
+		}
+		changes.discardMember()
 		switch {
-		case !d.needsTransaction(r):
 		case slices.ContainsFunc(r.table.Members, func(m member) bool { return m.IsLeaf && !slices.Contains(relationIDs, m.OID) }):
 			if r.member.HasCollatedBounds {
 				return fmt.Errorf("the source has truncated partition %s, whose bounds need a collation or an encoding that Ordex lacks. Run 'ordex migrate cancel' and start again", r.member.Name)
 			}
-			d.truncations = append(d.truncations, truncation{[]string{r.table.Name}, r.member.Condition})
+			d.batch.addTruncation(truncation{[]string{r.table.Name}, r.member.Condition})
 		case !slices.Contains(names, r.table.Name):
 			names = append(names, r.table.Name)
 		}
 	}
 	if names != nil {
-		d.truncations = append(d.truncations, truncation{tableNames: names})
+		d.batch.addTruncation(truncation{tableNames: names})
 	}
 	return nil
 }

@@ -64,7 +64,10 @@ func TestTableThatIsAlwaysTruncatedIsCopiedAndVerified(t *testing.T) {
 	f := newFixture(t, "CREATE TABLE queue (id serial PRIMARY KEY)")
 	// Unless the table is locked, it is truncated between each snapshot and its read.
 	writer := sqltest.Connect(t, f.options.SourceDSN)
+	var mutex sync.Mutex
 	truncate := func() {
+		mutex.Lock()
+		defer mutex.Unlock()
 		writer.Run("SET LOCAL lock_timeout = '10ms'; TRUNCATE queue; INSERT INTO queue DEFAULT VALUES")
 	}
 	f.options.SourceDSN = startProxy(t, f.options.SourceDSN, func(client, server net.Conn, _ *sync.WaitGroup) {

@@ -2,7 +2,11 @@ package migrate
 
 import (
 	"context"
+	"io"
+	"net"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -79,4 +83,22 @@ func TestTemporarilyRenamedColumnsKeepTheirValues(t *testing.T) {
 	f.source.MustRun("ALTER TABLE pairs RENAME a TO c; INSERT INTO pairs VALUES (2, 'a', 'b'); ALTER TABLE pairs RENAME c TO a")
 	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
 	f.assertEqualResults("TABLE pairs")
+}
+
+func TestTruncationsOfBatchAreMerged(t *testing.T) {
+	f := newFixture(t, smallSchema+`; CREATE TABLE events (id int PRIMARY KEY, state int) PARTITION BY RANGE (id);
+		CREATE TABLE events_low PARTITION OF events FOR VALUES FROM (0) TO (10); CREATE TABLE events_other PARTITION OF events DEFAULT;
+		INSERT INTO events SELECT generate_series(0, 19), 0`)
+	var truncationCount atomic.Int64
+	f.options.TargetDSNs = []string{startProxy(t, f.options.TargetDSNs[0], func(client, server net.Conn, _ *sync.WaitGroup) {
+		_, _ = io.Copy(hookWriter{server, "SAVEPOINT truncation", func() { truncationCount.Add(1) }}, client)
+	})}
+	f.startFollowing()
+	f.source.MustRun(strings.Repeat(`UPDATE events SET state = state + 1; DELETE FROM events WHERE id IN (3, 13); UPDATE events SET id = 30 WHERE id = 4; DELETE FROM log;
+		TRUNCATE events_low, log; INSERT INTO events VALUES (2, 0), (3, 0); INSERT INTO log VALUES ('a'), ('a');`, 20))
+	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+	f.assertEqualResults("TABLE events", "TABLE log")
+	// The batch may be retried.
+	assert.Positive(t, truncationCount.Load())
+	assert.Less(t, truncationCount.Load(), int64(20))
 }
