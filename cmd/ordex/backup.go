@@ -64,6 +64,9 @@ func newBackupStopCommand() *cobra.Command {
 		if err == nil {
 			command.Println("Stopped archiving to", options.Location)
 		}
+		if err == nil && len(warnings) > 0 {
+			return errors.New("the last commits cannot be restored from the archive; take a new backup")
+		}
 		return err
 	}
 	return command

@@ -299,7 +299,7 @@ func TestDamagedArchiveNamesItsLastRestorableTime(t *testing.T) {
 					require.NoError(a.t, os.WriteFile(path, damaged, 0o600))
 				}
 				switch err := a.restore(last); {
-				case filepath.Base(path) == "head" || strings.HasSuffix(path, "log/0000000000/0000000001"): // The base backup follows this log file.
+				case filepath.Base(path) == "head" || filepath.Base(path) == "owner" || strings.HasSuffix(path, "log/0000000000/0000000001"): // The base backup follows this log file.
 					require.NoError(a.t, err)
 				case strings.Contains(path, "/bases/"):
 					require.ErrorContains(a.t, err, "no restorable time", path)

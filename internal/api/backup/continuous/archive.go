@@ -5,6 +5,7 @@
 //	log/S/N         LogFile number N, in a shard S of consecutive numbers
 //	data/S/N-ID     a Block, or a backup location, that log file N names
 //	head            the Progress of a recent log file, which reveals the loss of the last ones
+//	owner           the Owner, which keeps other clusters out while the writer is silent
 //
 // A Base and a LogFile are created only if they do not exist, so each number has one writer. No two of them share a
 // file, so expiry deletes by number and never races with a backup.

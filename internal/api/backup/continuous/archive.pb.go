@@ -322,8 +322,12 @@ type LogFile struct {
 	Interval *metapb.ChangeInterval `protobuf:"bytes,2,opt,name=interval,proto3" json:"interval,omitempty"`
 	Exports  []*Export              `protobuf:"bytes,3,rep,name=exports,proto3" json:"exports,omitempty"`
 	// The records are those of the parts, and then those of block.
-	PartNames     []string `protobuf:"bytes,4,rep,name=part_names,json=partNames,proto3" json:"part_names,omitempty"`
-	Block         *Block   `protobuf:"bytes,5,opt,name=block,proto3" json:"block,omitempty"`
+	PartNames []string `protobuf:"bytes,4,rep,name=part_names,json=partNames,proto3" json:"part_names,omitempty"`
+	Block     *Block   `protobuf:"bytes,5,opt,name=block,proto3" json:"block,omitempty"`
+	// precedes_first_base reports that the stream had no base backup yet, so that no command had confirmed it.
+	PrecedesFirstBase bool `protobuf:"varint,6,opt,name=precedes_first_base,json=precedesFirstBase,proto3" json:"precedes_first_base,omitempty"`
+	// awaits_base reports that the writer knew of no base backup of the chain.
+	AwaitsBase    bool `protobuf:"varint,7,opt,name=awaits_base,json=awaitsBase,proto3" json:"awaits_base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +395,20 @@ func (x *LogFile) GetBlock() *Block {
 		return x.Block
 	}
 	return nil
+}
+
+func (x *LogFile) GetPrecedesFirstBase() bool {
+	if x != nil {
+		return x.PrecedesFirstBase
+	}
+	return false
+}
+
+func (x *LogFile) GetAwaitsBase() bool {
+	if x != nil {
+		return x.AwaitsBase
+	}
+	return false
 }
 
 // Block has packed change records in commit order, compressed with S2.
@@ -508,6 +526,77 @@ func (x *Standby) GetBaseProgress() *Progress {
 	return nil
 }
 
+// Owner names the cluster that archives to the location, or did so last.
+type Owner struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	StreamId  uint64                 `protobuf:"fixed64,2,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	// is_released reports that the cluster has stopped its continuous backup.
+	IsReleased bool `protobuf:"varint,3,opt,name=is_released,json=isReleased,proto3" json:"is_released,omitempty"`
+	// fenced_cluster_ids have lost the location to a successor.
+	FencedClusterIds []uint64 `protobuf:"fixed64,4,rep,packed,name=fenced_cluster_ids,json=fencedClusterIds,proto3" json:"fenced_cluster_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Owner) Reset() {
+	*x = Owner{}
+	mi := &file_internal_api_backup_continuous_archive_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Owner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Owner) ProtoMessage() {}
+
+func (x *Owner) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_backup_continuous_archive_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Owner.ProtoReflect.Descriptor instead.
+func (*Owner) Descriptor() ([]byte, []int) {
+	return file_internal_api_backup_continuous_archive_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Owner) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *Owner) GetStreamId() uint64 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
+func (x *Owner) GetIsReleased() bool {
+	if x != nil {
+		return x.IsReleased
+	}
+	return false
+}
+
+func (x *Owner) GetFencedClusterIds() []uint64 {
+	if x != nil {
+		return x.FencedClusterIds
+	}
+	return nil
+}
+
 var File_internal_api_backup_continuous_archive_proto protoreflect.FileDescriptor
 
 const file_internal_api_backup_continuous_archive_proto_rawDesc = "" +
@@ -539,14 +628,17 @@ const file_internal_api_backup_continuous_archive_proto_rawDesc = "" +
 	"\bcounters\x18\x06 \x03(\v2$.ordex.continuous.Base.CountersEntryR\bcounters\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfb\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcc\x02\n" +
 	"\aLogFile\x126\n" +
 	"\bprogress\x18\x01 \x01(\v2\x1a.ordex.continuous.ProgressR\bprogress\x126\n" +
 	"\binterval\x18\x02 \x01(\v2\x1a.ordex.meta.ChangeIntervalR\binterval\x122\n" +
 	"\aexports\x18\x03 \x03(\v2\x18.ordex.continuous.ExportR\aexports\x12\x1d\n" +
 	"\n" +
 	"part_names\x18\x04 \x03(\tR\tpartNames\x12-\n" +
-	"\x05block\x18\x05 \x01(\v2\x17.ordex.continuous.BlockR\x05block\"!\n" +
+	"\x05block\x18\x05 \x01(\v2\x17.ordex.continuous.BlockR\x05block\x12.\n" +
+	"\x13precedes_first_base\x18\x06 \x01(\bR\x11precedesFirstBase\x12\x1f\n" +
+	"\vawaits_base\x18\a \x01(\bR\n" +
+	"awaitsBase\"!\n" +
 	"\x05Block\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\fR\arecords\"\xaf\x01\n" +
 	"\aStandby\x12\x1b\n" +
@@ -554,7 +646,14 @@ const file_internal_api_backup_continuous_archive_proto_rawDesc = "" +
 	"\vbase_number\x18\x02 \x01(\x04R\n" +
 	"baseNumber\x12%\n" +
 	"\x0ebase_timestamp\x18\x03 \x01(\x04R\rbaseTimestamp\x12?\n" +
-	"\rbase_progress\x18\x04 \x01(\v2\x1a.ordex.continuous.ProgressR\fbaseProgressB8Z6ordex.invalid/ordex.git/internal/api/backup/continuousb\x06proto3"
+	"\rbase_progress\x18\x04 \x01(\v2\x1a.ordex.continuous.ProgressR\fbaseProgress\"\x92\x01\n" +
+	"\x05Owner\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
+	"\tstream_id\x18\x02 \x01(\x06R\bstreamId\x12\x1f\n" +
+	"\vis_released\x18\x03 \x01(\bR\n" +
+	"isReleased\x12,\n" +
+	"\x12fenced_cluster_ids\x18\x04 \x03(\x06R\x10fencedClusterIdsB8Z6ordex.invalid/ordex.git/internal/api/backup/continuousb\x06proto3"
 
 var (
 	file_internal_api_backup_continuous_archive_proto_rawDescOnce sync.Once
@@ -568,7 +667,7 @@ func file_internal_api_backup_continuous_archive_proto_rawDescGZIP() []byte {
 	return file_internal_api_backup_continuous_archive_proto_rawDescData
 }
 
-var file_internal_api_backup_continuous_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_api_backup_continuous_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_api_backup_continuous_archive_proto_goTypes = []any{
 	(*Definition)(nil),            // 0: ordex.continuous.Definition
 	(*Progress)(nil),              // 1: ordex.continuous.Progress
@@ -577,19 +676,20 @@ var file_internal_api_backup_continuous_archive_proto_goTypes = []any{
 	(*LogFile)(nil),               // 4: ordex.continuous.LogFile
 	(*Block)(nil),                 // 5: ordex.continuous.Block
 	(*Standby)(nil),               // 6: ordex.continuous.Standby
-	nil,                           // 7: ordex.continuous.Base.CountersEntry
-	(*bulkpb.Manifest)(nil),       // 8: ordex.bulk.Manifest
-	(*metapb.CatalogEdit)(nil),    // 9: ordex.meta.CatalogEdit
-	(*metapb.ChangeInterval)(nil), // 10: ordex.meta.ChangeInterval
+	(*Owner)(nil),                 // 7: ordex.continuous.Owner
+	nil,                           // 8: ordex.continuous.Base.CountersEntry
+	(*bulkpb.Manifest)(nil),       // 9: ordex.bulk.Manifest
+	(*metapb.CatalogEdit)(nil),    // 10: ordex.meta.CatalogEdit
+	(*metapb.ChangeInterval)(nil), // 11: ordex.meta.ChangeInterval
 }
 var file_internal_api_backup_continuous_archive_proto_depIdxs = []int32{
-	8,  // 0: ordex.continuous.Export.manifest:type_name -> ordex.bulk.Manifest
+	9,  // 0: ordex.continuous.Export.manifest:type_name -> ordex.bulk.Manifest
 	1,  // 1: ordex.continuous.Base.progress:type_name -> ordex.continuous.Progress
 	2,  // 2: ordex.continuous.Base.export:type_name -> ordex.continuous.Export
-	9,  // 3: ordex.continuous.Base.catalog:type_name -> ordex.meta.CatalogEdit
-	7,  // 4: ordex.continuous.Base.counters:type_name -> ordex.continuous.Base.CountersEntry
+	10, // 3: ordex.continuous.Base.catalog:type_name -> ordex.meta.CatalogEdit
+	8,  // 4: ordex.continuous.Base.counters:type_name -> ordex.continuous.Base.CountersEntry
 	1,  // 5: ordex.continuous.LogFile.progress:type_name -> ordex.continuous.Progress
-	10, // 6: ordex.continuous.LogFile.interval:type_name -> ordex.meta.ChangeInterval
+	11, // 6: ordex.continuous.LogFile.interval:type_name -> ordex.meta.ChangeInterval
 	2,  // 7: ordex.continuous.LogFile.exports:type_name -> ordex.continuous.Export
 	5,  // 8: ordex.continuous.LogFile.block:type_name -> ordex.continuous.Block
 	1,  // 9: ordex.continuous.Standby.base_progress:type_name -> ordex.continuous.Progress
@@ -611,7 +711,7 @@ func file_internal_api_backup_continuous_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_backup_continuous_archive_proto_rawDesc), len(file_internal_api_backup_continuous_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,6 +34,15 @@ func (a *Archive) ListBases(ctx context.Context) (bases []*Base, nextNumber uint
 	return bases, nextNumber, err
 }
 
+// FindChainBase returns the newest base backup of the chain of progress, or nil.
+func (a *Archive) FindChainBase(ctx context.Context, progress *Progress) (*Base, error) {
+	bases, _, err := a.ListBases(ctx)
+	if chain := selectChain(bases, &Base{Progress: progress}); len(chain) > 0 {
+		return chain[len(chain)-1], nil
+	}
+	return nil, err
+}
+
 // WriteBase completes a base backup, unless another writer has completed one with its number.
 func (a *Archive) WriteBase(ctx context.Context, base *Base) error {
 	_, err := a.writeFile(ctx, a.files.Create, getBaseName(base.Number), base)

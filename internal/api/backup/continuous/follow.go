@@ -43,7 +43,7 @@ func (a *Archive) PlanNextFiles(ctx context.Context, standby *Standby, logNumber
 	for plan.LogNumber = logNumber; plan.LogNumber < logNumber+maxFollowedFileCount && len(plan.blocks) < maxFollowedBlockCount; {
 		file, err := a.ReadLog(ctx, plan.LogNumber+1)
 		switch progress := file.GetProgress(); {
-		case progress.GetChainStart() == standby.BaseProgress.ChainStart && progress.GetStreamId() == standby.BaseProgress.StreamId:
+		case standby.follows(progress):
 			plan.addLog(file, commitclock.Sample{Time: file.Interval.EndTime, Timestamp: file.Interval.Through})
 		case plan.LogNumber > logNumber:
 			return plan, nil
@@ -65,17 +65,27 @@ func (a *Archive) CheckEnd(ctx context.Context, logNumber uint64) error {
 	return a.CheckLogExists(ctx, logNumber+1)
 }
 
-// EndChain takes the log file after logNumber, so that the primary can never write again. It reports false if the primary came first.
-func (a *Archive) EndChain(ctx context.Context, standby *Standby, logNumber uint64) (isEnded bool, err error) {
-	last, err := a.ReadLog(ctx, logNumber)
+// EndChain creates a log file after the last one of the standby's chain, so that the primary can never write again.
+// It reports whether that file follows logNumber. If not, the standby has more files to apply.
+func (a *Archive) EndChain(ctx context.Context, standby *Standby, logNumber uint64) (isReached bool, err error) {
+	last, err := a.ReadLastLog(ctx)
 	if err != nil {
 		return false, err
 	}
 	progress := last.Progress
-	progress.LogNumber, progress.ChainStart, progress.StreamId = logNumber+1, logNumber+1, standby.StreamId
-	if _, err := a.NewLogWriter(ctx, &LogFile{Progress: progress, Interval: &metapb.ChangeInterval{}}).Commit(ctx); err != nil {
-		return false, err
+	// A live primary adds a file each second, so no other request may separate two attempts.
+	for isEnded := !standby.follows(progress); !isEnded; {
+		progress.LogNumber++
+		progress.ChainStart, progress.StreamId = progress.LogNumber, standby.StreamId
+		if isEnded, err = a.NewLogWriter(ctx, &LogFile{Progress: progress, Interval: &metapb.ChangeInterval{}}).Commit(ctx); err != nil {
+			return false, err
+		}
 	}
 	next, err := a.ReadLog(ctx, logNumber+1)
 	return next.GetProgress().GetStreamId() == standby.StreamId, err
+}
+
+// follows reports whether progress is in the chain of the standby.
+func (s *Standby) follows(progress *Progress) bool {
+	return progress.GetChainStart() == s.BaseProgress.ChainStart && progress.GetStreamId() == s.BaseProgress.StreamId
 }

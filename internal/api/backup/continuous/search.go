@@ -20,7 +20,8 @@ const concurrentLogCount = 32
 func (a *Archive) listRequiredBases(ctx context.Context) ([]*Base, error) {
 	bases, _, err := a.ListBases(ctx)
 	if err == nil && len(bases) == 0 {
-		err = sqlerror.Newf(pgerrcode.UndefinedFile, "%s has no complete and intact base backup, so there is no restorable time", a.address)
+		err = sqlerror.Newf(pgerrcode.UndefinedFile, "%s has no complete and intact base backup, so there is no restorable time", a.address).
+			WithHint("ordex backup list shows the backups that --backup can restore.")
 	}
 	return bases, err
 }
@@ -57,19 +58,36 @@ func (a *Archive) PlanTimestamp(ctx context.Context, timestamp uint64) (*Plan, e
 	return a.planFromBase(ctx, selectBase(bases, timestamp), timestamp)
 }
 
-// PlanLatest returns the plan of the last archived state, or nil if there is none from minTime on. It never falls back to an earlier state.
-func (a *Archive) PlanLatest(ctx context.Context, minTime int64) (*Plan, error) {
-	lastNumber, err := a.FindLastLogNumber(ctx)
-	if lastNumber == 0 {
-		return nil, err
+// findLastConfirmedLog skips the last log files if they are those of promotions, or of starts that did not complete a base backup.
+// The file is nil if number is 0, or if it is damaged.
+func (a *Archive) findLastConfirmedLog(ctx context.Context) (file *LogFile, number uint64, err error) {
+	for number, err = a.FindLastLogNumber(ctx); number > 0; number = file.Progress.ChainStart - 1 {
+		if file, err = a.ReadLog(ctx, number); IsDamage(err) {
+			return nil, number, nil
+		} else if err != nil {
+			return nil, 0, err
+		}
+		// The file of EndChain has no time.
+		isConfirmed := file.Interval.GetEndTime() != 0
+		if file.PrecedesFirstBase {
+			base, err := a.FindChainBase(ctx, file.Progress)
+			if err != nil {
+				return nil, 0, err
+			}
+			isConfirmed = base != nil
+		}
+		if isConfirmed {
+			return file, number, nil
+		}
 	}
-	last, err := a.ReadLog(ctx, lastNumber)
-	if err == nil && last.Interval.GetEndTime() == 0 {
-		// EndChain has created the file.
-		lastNumber--
-		last, err = a.ReadLog(ctx, lastNumber)
-	}
-	if err == nil && last.Interval.EndTime < minTime || err != nil && !IsDamage(err) {
+	return nil, 0, err
+}
+
+// PlanLatest returns the plan of the last archived state, or nil if there is none or isOutdated accepts its log file.
+// It never falls back to an earlier state.
+func (a *Archive) PlanLatest(ctx context.Context, isOutdated func(last *LogFile) bool) (*Plan, error) {
+	last, lastNumber, err := a.findLastConfirmedLog(ctx)
+	if lastNumber == 0 || last != nil && isOutdated(last) {
 		return nil, err
 	}
 	plan, err := a.PlanTimestamp(ctx, math.MaxUint64)
@@ -96,11 +114,9 @@ func (a *Archive) PlanTime(ctx context.Context, targetTime int64) (*Plan, error)
 	if base == nil {
 		return nil, a.newTimeError(targetTime, "the first restorable time is "+FormatTime(bases[0].Time))
 	}
-	if base.Time == targetTime {
-		return a.newPlan(base), nil
-	}
 	search, baseTimestamp := commitclock.NewSearch(targetTime), base.Export.Manifest.Timestamp
-	search.Add(commitclock.Sample{Time: base.Time, Timestamp: baseTimestamp})
+	// A base backup of cluster version 4 lacks the commits just before its time, so the log decides that time too.
+	search.Add(commitclock.Sample{Time: base.Time - 1, Timestamp: baseTimestamp})
 	plan, err := a.buildPlan(ctx, base, func(interval *metapb.ChangeInterval) (commitclock.Sample, bool) {
 		if interval.Through >= baseTimestamp {
 			search.AddChunks(interval.Clock, baseTimestamp)
@@ -118,6 +134,8 @@ func (a *Archive) PlanTime(ctx context.Context, targetTime int64) (*Plan, error)
 		plan, err = a.planFromBase(ctx, closest, search.GetTimestamp())
 		plan.Time = targetTime
 		return plan, err
+	case base.Time == targetTime:
+		return a.newPlan(base), nil
 	case err != nil:
 		return nil, addLastTime(err, plan.Time)
 	}

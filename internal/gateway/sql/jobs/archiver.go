@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -46,6 +47,11 @@ type archiver struct {
 	// counters and knownIndexIDs are what the previous log files of this archiver have.
 	counters      map[string]uint64
 	knownIndexIDs map[uint32]bool
+
+	// hasBase reports that the stream has had a base backup.
+	hasBase atomic.Bool
+	// baseChainStart identifies the chain of the newest base backup, or is 0.
+	baseChainStart atomic.Uint64
 
 	mutex      sync.Mutex
 	definition *continuous.Definition
@@ -133,6 +139,8 @@ func (a *archiver) resume(ctx context.Context, definition *continuous.Definition
 	}
 	if last.Progress.StreamId != definition.StreamId {
 		last.Interval = nil
+	} else {
+		a.hasBase.Store(!last.PrecedesFirstBase)
 	}
 	last.Progress.LogNumber, last.Progress.StreamId = ownNumber, definition.StreamId
 	a.originTime = time.Now().Add(-time.Duration(last.Progress.ElapsedTime) * time.Microsecond)
@@ -170,7 +178,9 @@ func (a *archiver) writeLogFile(ctx context.Context) (*continuous.LogFile, error
 	if interval.After != a.last.Interval.GetThrough() {
 		progress.ChainStart = progress.LogNumber
 	}
-	writer := a.archive.NewLogWriter(ctx, &continuous.LogFile{Progress: progress, Interval: interval})
+	writer := a.archive.NewLogWriter(ctx, &continuous.LogFile{
+		Progress: progress, Interval: interval, PrecedesFirstBase: !a.hasBase.Load(), AwaitsBase: a.baseChainStart.Load() != progress.ChainStart,
+	})
 	steps, stepContext := errgroup.WithContext(ctx)
 	steps.Go(func() error { return a.slot.ReadChanges(stepContext, interval, writer.AddRecord) })
 	steps.Go(func() error { return a.exportNewIndexes(stepContext, writer) })

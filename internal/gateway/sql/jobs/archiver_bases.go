@@ -13,6 +13,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
 )
 
 // A base backup is due after half the retention, or once the log is as large as the last base, and at least minChainBytes.
@@ -49,6 +50,11 @@ func (a *archiver) getProgress() (latest *continuous.Progress, retention int64) 
 // takeNextBase deletes what expires until a base backup is due, and then takes it.
 func (a *archiver) takeNextBase(ctx context.Context) error {
 	bases, nextNumber, err := a.archive.ListBases(ctx)
+	if latest, _ := a.getProgress(); len(bases) > 0 && bases[len(bases)-1].Progress.StreamId == latest.StreamId {
+		a.hasBase.Store(true)
+		a.baseChainStart.Store(bases[len(bases)-1].Progress.ChainStart)
+		err = a.archive.CreateOwner(ctx, a.getClusterID(), latest.StreamId)
+	}
 	for first := (*continuous.Base)(nil); err == nil; err = wait.Sleep(ctx, logInterval) {
 		latest, retention := a.getProgress()
 		if oldest := continuous.FindOldestNeededBase(bases, latest, retention); oldest != nil && oldest != first {
@@ -73,26 +79,33 @@ func isBaseDue(bases []*continuous.Base, latest *continuous.Progress, retention 
 		latest.LogBytes >= newest.Progress.LogBytes+max(backup.SumSizes(newest.Export.Manifest.Extents), minChainBytes)
 }
 
-// takeBase completes base at a new snapshot, which is therefore not older than its log file.
+// takeBase completes base at the latest timestamp, which is therefore not older than its log file.
 func (a *archiver) takeBase(ctx context.Context, base *continuous.Base) error {
-	return a.schemas.WithSnapshot(ctx, func(reader *kv.Reader) error {
-		snapshot := reader.Snapshot()
-		schema, err := a.schemas.LoadCatalog(snapshot)
-		if err != nil {
-			return err
-		}
+	// The snapshot only pins the later timestamp that meta returns together with its time.
+	return a.schemas.WithSnapshot(ctx, func(*kv.Reader) error {
 		present, err := a.slot.ReadInterval(ctx, math.MaxUint64)
 		if err != nil {
 			return err
 		}
-		base.Time, base.Counters, base.Catalog = present.EndTime, present.Counters, snapshot.Catalog.Encode()
+		entries, err := a.slot.ReadCatalog(ctx, present.Through)
+		if err != nil {
+			return err
+		}
+		schema, err := ddl.DecodeArchivedCatalog(entries)
+		if err != nil {
+			return err
+		}
+		if _, err := a.client.RefreshView(ctx); err != nil {
+			return err
+		}
+		base.Time, base.Counters, base.Catalog = present.EndTime, present.Counters, entries.Encode()
 		base.Progress.ElapsedTime = time.Since(a.originTime).Microseconds()
 		description := &bulkpb.Manifest{}
 		_, indexIDs, err := describeEntries(schema, description, newCounterReader(base.Counters))
 		if err := cmp.Or(err, checkRestoredSize(description)); err != nil {
 			return err
 		}
-		if base.Export, err = a.exportIndexes(ctx, continuous.GetBaseDirectory(base.Number), indexIDs, snapshot.Timestamp); err != nil {
+		if base.Export, err = a.exportIndexes(ctx, continuous.GetBaseDirectory(base.Number), indexIDs, present.Through); err != nil {
 			return err
 		}
 		return a.archive.WriteBase(ctx, base)

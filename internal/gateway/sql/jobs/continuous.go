@@ -3,6 +3,7 @@ package jobs
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
 )
 
 const (
@@ -41,18 +43,26 @@ func (m *Manager) StartArchiving(ctx context.Context, location string, retention
 	if err != nil {
 		return BackupSummary{}, err
 	}
-	definition, isNew, err := m.loadArchiveDefinition(ctx, archive, location)
+	locks, err := m.lockLocation(ctx, location)
 	if err != nil {
+		return BackupSummary{}, err
+	}
+	defer locks.Close()
+	definition, isNew, err := m.loadArchiveDefinition(ctx, archive, location)
+	if err := cmp.Or(err, locks.CheckNotLost(ctx)); err != nil {
 		return BackupSummary{}, err
 	}
 	definition.Retention = retention.Microseconds()
 	var base *continuous.Base
 	if err = m.putSlot(ctx, location, metapb.SlotKind_SLOT_KIND_ARCHIVE, definition); err == nil {
-		base, err = m.waitForBase(ctx, archive, location, definition.StreamId)
+		base, err = m.waitUntilRestorable(ctx, location)
+	}
+	if err == nil {
+		err = m.confirmOwnership(ctx, archive, definition.StreamId)
 	}
 	if err != nil {
 		if isNew {
-			_ = m.changes.DropSlot(context.WithoutCancel(ctx), location, metapb.SlotKind_SLOT_KIND_ARCHIVE) // Otherwise the cluster's status shows it.
+			_ = m.dropArchiveSlot(context.WithoutCancel(ctx), location, locks) // Otherwise the cluster's status shows it.
 		}
 		return BackupSummary{}, err
 	}
@@ -66,32 +76,21 @@ func (m *Manager) loadArchiveDefinition(ctx context.Context, archive *continuous
 	if slot, err := m.findSlot(ctx, location); slot != nil || err != nil {
 		return definition, false, cmp.Or(err, proto.Unmarshal(slot.GetDefinition(), definition))
 	}
-	earlierNumber, err := archive.FindLastLogNumber(ctx)
-	if err == nil && earlierNumber > 0 {
-		err = wait.Sleep(ctx, 3*logInterval)
-	}
-	if err != nil {
-		return nil, false, err
-	}
-	// An archiver that was just stopped may still write one file.
-	lastNumber, err := archive.FindLastLogNumber(ctx)
-	if err == nil && lastNumber > earlierNumber+1 {
-		err = sqlerror.Newf(pgerrcode.ObjectInUse, "another cluster is archiving to %s", location).WithHint("Run ordex backup stop there, or choose another location.")
-	}
-	return &continuous.Definition{StreamId: rand.Uint64(), FirstLogNumber: lastNumber + 1}, true, err
+	definition.StreamId = rand.Uint64()
+	definition.FirstLogNumber, err = m.takeArchive(ctx, archive, definition.StreamId)
+	return definition, true, err
 }
 
-func (m *Manager) waitForBase(ctx context.Context, archive *continuous.Archive, location string, streamID uint64) (newest *continuous.Base, err error) {
-	err = m.waitForSlot(ctx, location, func(slot *metapb.Slot) (bool, error) {
-		bases, _, err := archive.ListBases(ctx)
-		if len(bases) == 0 || slot.Problem != "" {
-			return false, err
-		}
-		newest = bases[len(bases)-1]
-		last, _ := archive.ReadLog(ctx, slot.Progress)
-		return newest.Progress.StreamId == streamID && newest.Progress.ChainStart == last.GetProgress().GetChainStart(), nil
-	})
-	return newest, err
+// dropArchiveSlot fails if the lock of the location is lost, since another command may then have confirmed the slot.
+func (m *Manager) dropArchiveSlot(ctx context.Context, location string, locks *kv.AdvisoryLocks) error {
+	err := locks.CheckNotLost(ctx)
+	if err == nil {
+		err = m.changes.DropSlot(ctx, location, metapb.SlotKind_SLOT_KIND_ARCHIVE)
+	}
+	if err == nil {
+		m.releaseArchive(ctx, location)
+	}
+	return err
 }
 
 func newNoArchiveError(location string) error {
@@ -112,7 +111,7 @@ func (m *Manager) waitForSlot(ctx context.Context, location string, isDone func(
 		if slot.Problem == "" {
 			healthyTime = time.Now()
 		} else if time.Since(healthyTime) > archiveProblemTimeout {
-			return sqlerror.Newf(pgerrcode.SystemError, "cannot use the archive %s: %s", location, slot.Problem)
+			return newArchiveProblemError(location, slot.Problem)
 		}
 		if err := backoff.Sleep(ctx); err != nil {
 			return err
@@ -120,27 +119,88 @@ func (m *Manager) waitForSlot(ctx context.Context, location string, isDone func(
 	}
 }
 
-// waitForArchiver returns once the archive has the commits and the time of this call, or isDone.
-func (m *Manager) waitForArchiver(ctx context.Context, location string, isDone func() bool) error {
+// waitForArchiver is waitForSlot for the slot of a continuous backup. isCurrent reports that the archiver has passed the commits and the time of this call.
+func (m *Manager) waitForArchiver(ctx context.Context, location string, isDone func(slot *metapb.Slot, isCurrent bool) (bool, error)) error {
 	view, err := m.client.RefreshView(ctx)
 	if err != nil {
 		return err
 	}
 	var first *metapb.Slot
 	return m.waitForSlot(ctx, location, func(slot *metapb.Slot) (bool, error) {
+		if slot.Kind != metapb.SlotKind_SLOT_KIND_ARCHIVE {
+			return false, newNoArchiveError(location)
+		}
 		// The time of the next file may be from before this call.
 		first = cmp.Or(first, slot)
-		return slot.Cursor >= view.Timestamp && slot.Progress > first.Progress+1 || isDone(), nil
+		return isDone(slot, slot.Cursor >= view.Timestamp && slot.Progress > first.Progress+1)
 	})
 }
 
-// StopArchiving ends a continuous backup once it has all earlier commits. If it cannot get them, it ends with a warning.
-func (m *Manager) StopArchiving(ctx context.Context, location string) (warning string, err error) {
-	err = m.waitForArchiver(ctx, location, func() bool { return false })
-	if sqlerror.HasCode(err, pgerrcode.SystemError) {
-		warning = "the archive lacks the last commits: " + sqlerror.Convert(err).Message
-	} else if err != nil {
-		return "", err
+// waitUntilRestorable returns once a base backup and an unbroken log have all commits before this call. It returns that base.
+// If the archive cannot get them, the error has the code SystemError.
+func (m *Manager) waitUntilRestorable(ctx context.Context, location string) (base *continuous.Base, err error) {
+	view, err := m.client.RefreshView(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return warning, m.changes.DropSlot(ctx, location, metapb.SlotKind_SLOT_KIND_ARCHIVE)
+	readableTime := time.Now()
+	err = m.waitForArchiver(ctx, location, func(slot *metapb.Slot, isCurrent bool) (_ bool, err error) {
+		if isCurrent {
+			readContext, cancel := context.WithTimeout(ctx, archiveProblemTimeout)
+			defer cancel()
+			base, err = findRestorableBase(readContext, slot, view.Timestamp)
+		}
+		if err == nil {
+			readableTime = time.Now()
+		} else if ctx.Err() == nil && time.Since(readableTime) > archiveProblemTimeout {
+			return false, newArchiveProblemError(location, err.Error())
+		}
+		return base != nil, nil
+	})
+	return base, err
+}
+
+// findRestorableBase returns the base backup that the last log file of slot continues, or nil if that base is in progress or that file ends before timestamp.
+func findRestorableBase(ctx context.Context, slot *metapb.Slot, timestamp uint64) (*continuous.Base, error) {
+	definition := &continuous.Definition{}
+	archive, err := continuous.Open(ctx, slot.Name)
+	if err := cmp.Or(err, proto.Unmarshal(slot.Definition, definition)); err != nil {
+		return nil, err
+	}
+	// The cursor proves nothing, since it skips the commits of a gap.
+	last, err := archive.ReadLog(ctx, slot.Progress)
+	if err != nil || last.Progress.StreamId != definition.StreamId || last.PrecedesFirstBase || last.AwaitsBase || last.Interval.Through < timestamp {
+		return nil, err
+	}
+	base, err := archive.FindChainBase(ctx, last.Progress)
+	if base == nil && err == nil {
+		err = fmt.Errorf("log file %d has no complete and intact base backup", slot.Progress)
+	}
+	return base, err
+}
+
+func newArchiveProblemError(location, problem string) error {
+	return sqlerror.Newf(pgerrcode.SystemError, "cannot use the archive %s: %s", location, problem)
+}
+
+// describeArchiverProblem turns an error of newArchiveProblemError into a warning, and returns any other.
+func describeArchiverProblem(err error) (warnings []string, _ error) {
+	if sqlerror.HasCode(err, pgerrcode.SystemError) {
+		return []string{"the archive lacks the last commits: " + sqlerror.Convert(err).Message}, nil
+	}
+	return nil, err
+}
+
+// StopArchiving ends a continuous backup once all earlier commits are restorable. If it cannot archive them, it ends with a warning.
+func (m *Manager) StopArchiving(ctx context.Context, location string) (warnings []string, err error) {
+	locks, err := m.lockLocation(ctx, location)
+	if err != nil {
+		return nil, err
+	}
+	defer locks.Close()
+	_, err = m.waitUntilRestorable(ctx, location)
+	if warnings, err = describeArchiverProblem(err); err != nil {
+		return nil, err
+	}
+	return warnings, m.dropArchiveSlot(ctx, location, locks)
 }

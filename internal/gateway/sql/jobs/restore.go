@@ -23,7 +23,7 @@ func (m *Manager) Restore(ctx context.Context, request RestoreRequest) (summary 
 	if err != nil {
 		return summary, err
 	}
-	restored.isContinuous = source.plan != nil
+	restored.isContinuous, restored.warnings = source.plan != nil, source.warnings
 	summary = BackupSummary{Name: source.name, TableCount: len(restored.tables), OmittedForeignKeys: restored.omittedKeys}
 	var newIndexIDs map[uint32]uint32
 	err = m.schemas.WithSnapshot(ctx, func(reader *kv.Reader) error {
@@ -35,6 +35,11 @@ func (m *Manager) Restore(ctx context.Context, request RestoreRequest) (summary 
 	})
 	if err != nil {
 		return summary, err
+	}
+	if !restored.isPartial {
+		if err := m.recordSuccession(ctx, source.archive); err != nil {
+			return summary, err
+		}
 	}
 	summary.DifferingObjects = restored.listDifferingObjects()
 	if len(restored.tables) == 0 {

@@ -2,7 +2,6 @@ package jobs
 
 import (
 	"context"
-	"math"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -10,6 +9,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/backup"
 	"ordex.invalid/ordex.git/internal/api/backup/continuous"
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
+	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/wait"
@@ -43,6 +43,8 @@ type restoreSource struct {
 	manifest *bulkpb.Manifest
 	// getLocation returns the location with the files of an index.
 	getLocation func(indexID uint32) string
+	archive     *continuous.Archive
+	warnings    []string
 	// plan is nil for a backup.
 	plan *continuous.Plan
 	// replayedBytes is the size of the changes that fillIndexes has applied.
@@ -59,6 +61,7 @@ func (m *Manager) openRestoreSource(ctx context.Context, request RestoreRequest)
 		return nil, err
 	}
 	var plan *continuous.Plan
+	var warnings []string
 	if request.Time != nil {
 		waitError := m.waitUntilArchived(ctx, archive, request.Location, *request.Time)
 		plan, err = archive.PlanTime(ctx, request.Time.UnixMicro())
@@ -67,17 +70,25 @@ func (m *Manager) openRestoreSource(ctx context.Context, request RestoreRequest)
 			err = sqlerror.New(pgerrcode.SystemError, sqlerror.Convert(waitError).Message).WithDetail(sqlerror.Convert(err).Message)
 		}
 	} else if request.BackupName == "" {
-		plan, err = planLatestState(ctx, archive, backups)
+		_, waitError := m.waitUntilRestorable(ctx, request.Location)
+		if warnings, err = describeArchiverProblem(waitError); err == nil || sqlerror.HasCode(err, pgerrcode.UndefinedObject) {
+			plan, err = planLatestState(ctx, archive, backups)
+		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	if plan != nil {
-		return describePlan(archive, plan)
-	}
 	source := &restoreSource{getLocation: func(uint32) string { return request.Location }}
-	source.manifest, source.name, err = backups.ReadManifest(ctx, request.BackupName)
-	return source, err
+	if plan != nil {
+		source, err = describePlan(archive, plan)
+	} else {
+		source.manifest, source.name, err = backups.ReadManifest(ctx, request.BackupName)
+	}
+	if err != nil {
+		return nil, err
+	}
+	source.archive, source.warnings = archive, warnings
+	return source, nil
 }
 
 // planLatestState returns nil if the location has no continuous backup, or a backup that is newer.
@@ -86,12 +97,22 @@ func planLatestState(ctx context.Context, archive *continuous.Archive, backups *
 	if err != nil {
 		return nil, err
 	}
-	minTime := int64(math.MinInt64)
-	if len(names) > 0 {
-		// The name of a backup has whole seconds.
-		minTime = backup.ParseTime(names[len(names)-1]).Add(time.Second).UnixMicro()
+	var backupTime time.Time
+	for _, name := range names {
+		if snapshotTime := backup.ParseTime(name); snapshotTime.After(backupTime) {
+			backupTime = snapshotTime
+		}
 	}
-	return archive.PlanLatest(ctx, minTime)
+	// Without the manifest, the times decide, and the restore of a newer backup reports the error.
+	manifest, _, _ := backups.ReadManifest(ctx, "")
+	return archive.PlanLatest(ctx, func(last *continuous.LogFile) bool {
+		if base, _ := archive.FindChainBase(ctx, last.Progress); base != nil && base.Export.Manifest.ClusterId == manifest.GetClusterId() {
+			// Within a cluster, timestamps are exact whatever the clocks show.
+			return max(last.Interval.Through, base.Export.Manifest.Timestamp) <= manifest.GetTimestamp()
+		}
+		// The name of a backup has whole seconds.
+		return time.UnixMicro(last.Interval.EndTime).Before(backupTime.Add(time.Second))
+	})
 }
 
 // waitUntilArchived returns why it could not wait for the cluster's own archiver. It ignores errors of the archive, which the plan reports.
@@ -102,7 +123,7 @@ func (m *Manager) waitUntilArchived(ctx context.Context, archive *continuous.Arc
 	}
 	// The cluster's own archiver reaches every past time, however far it lags.
 	if time.Until(targetTime) < archiveWaitTimeout {
-		err = m.waitForArchiver(ctx, location, func() bool { return getLag(ctx) <= 0 })
+		err = m.waitForArchiver(ctx, location, func(_ *metapb.Slot, isCurrent bool) (bool, error) { return isCurrent || getLag(ctx) <= 0, nil })
 	}
 	ctx, cancel := context.WithTimeout(ctx, archiveWaitTimeout)
 	defer cancel()

@@ -80,18 +80,23 @@ type follower struct {
 }
 
 func (m *Manager) runFollower(ctx context.Context, slot changelog.Slot, observed *metapb.Slot) (err error) {
+	f := &follower{Manager: m, slot: slot, location: observed.Name, definition: &continuous.Standby{}}
+	if err := proto.Unmarshal(observed.Definition, f.definition); err != nil {
+		return err
+	}
 	if observed.State == metapb.SlotDetached {
+		if _, err := m.raiseSuccessionCounter(ctx, f.definition.BaseProgress.GetStreamId(), observed.Progress+2); err != nil {
+			return err
+		}
 		return m.completePromotion(ctx, observed.Name)
 	}
-	f := &follower{Manager: m, slot: slot, location: observed.Name, definition: &continuous.Standby{}}
 	defer standbyLag.DeleteLabelValues(f.location)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
 		return sendSlotHeartbeats(ctx, func(ctx context.Context) error { return f.updateSlot(ctx, observed.Problem) })
 	})
 	tasks.Go(func() (err error) {
-		f.archive, err = continuous.Open(ctx, f.location)
-		if err := cmp.Or(err, proto.Unmarshal(observed.Definition, f.definition)); err != nil {
+		if f.archive, err = continuous.Open(ctx, f.location); err != nil {
 			return err
 		}
 		return f.follow(ctx, observed.Progress)
@@ -120,6 +125,10 @@ func (f *follower) follow(ctx context.Context, logNumber uint64) error {
 		case nextNumber > logNumber:
 			logNumber, checkTime = nextNumber, time.Now()
 			f.logNumber.Store(logNumber)
+			// A distant standby may never find the end of the archive of a live primary.
+			if f.isPromoting.Load() {
+				err = f.handleEnd(ctx, logNumber)
+			}
 		case time.Since(checkTime) > 3*logInterval || f.isPromoting.Load():
 			checkTime, err = time.Now(), f.handleEnd(ctx, logNumber)
 		default:
@@ -132,12 +141,21 @@ func (f *follower) follow(ctx context.Context, logNumber uint64) error {
 	}
 }
 
-// handleEnd verifies that logNumber is the archive's last file, and completes a promotion.
+// handleEnd verifies that no file is missing after logNumber. In a promotion, it ends the archive, and completes the promotion at that end.
 func (f *follower) handleEnd(ctx context.Context, logNumber uint64) error {
 	if err := f.archive.CheckEnd(ctx, logNumber); err != nil || !f.isPromoting.Load() {
 		return err
 	}
-	if isEnded, err := f.archive.EndChain(ctx, f.definition, logNumber); !isEnded {
+	if isReached, err := f.archive.EndChain(ctx, f.definition, logNumber); !isReached {
+		return err
+	}
+	owner, err := f.archive.ReadOwner(ctx)
+	if err != nil {
+		return err
+	}
+	// The primary is fenced even if it has stopped its continuous backup.
+	owner.IsReleased = false
+	if err := f.archive.TakeOwnership(ctx, owner, f.getClusterID(), f.definition.StreamId); err != nil {
 		return err
 	}
 	return f.completePromotion(ctx, f.location)

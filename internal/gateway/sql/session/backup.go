@@ -38,8 +38,8 @@ func (p *portal) startContinuousBackup(arguments []types.Datum) ([][]string, err
 // stopContinuousBackup takes a location.
 func (p *portal) stopContinuousBackup(arguments []types.Datum) ([][]string, error) {
 	location := string(arguments[0].Bytes())
-	warning, err := p.engine.jobs.StopArchiving(p.getContext(), location)
-	if warning != "" {
+	warnings, err := p.engine.jobs.StopArchiving(p.getContext(), location)
+	for _, warning := range warnings {
 		p.sendWarning(pgerrcode.Warning, warning)
 	}
 	return formatRow(location), err

@@ -1,0 +1,192 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/api/backup/continuous"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
+)
+
+func (a *archiveTest) getStartSQL() string {
+	return fmt.Sprintf("CALL ordex_start_continuous_backup('%s', '24h')", a.location)
+}
+
+func (a *archiveTest) stopArchiving() {
+	a.query(fmt.Sprintf("CALL ordex_stop_continuous_backup('%s')", a.location))
+}
+
+func (a *archiveTest) requireStartRefused() {
+	_, err := a.send(a.getStartSQL())
+	require.True(a.t, sqlerror.HasCode(err, pgerrcode.ObjectInUse), "error: %v", err)
+}
+
+func (a *archiveTest) requireLatestState(expected tableState) {
+	a.query(fmt.Sprintf("CALL ordex_restore('%s', '', 't', 'copy')", a.location))
+	require.Equal(a.t, expected.rows, a.summarize("copy"))
+	a.query("DROP TABLE copy")
+}
+
+// blockBase makes the base backup with number fail until unblock is called.
+func (a *archiveTest) blockBase(number uint64) (unblock func()) {
+	path := filepath.Join(a.location, "continuous", continuous.GetBaseDirectory(number), "files")
+	require.NoError(a.t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, nil, 0o600)))
+	return func() { assert.NoError(a.t, os.Remove(path)) }
+}
+
+// runWithoutGateways silences the archiver during run.
+func (a *archiveTest) runWithoutGateways(run func()) {
+	for _, gateway := range a.gateways {
+		gateway.crash(0)
+	}
+	run()
+	for _, gateway := range a.gateways {
+		gateway.restart()
+	}
+	a.waitUntil(progress, a.checkHealth)
+}
+
+func TestOverlappingStartsShareOneContinuousBackup(t *testing.T) {
+	runArchiveTest(t, day, func(a *archiveTest) {
+		a.stopArchiving()
+		var commands sync.WaitGroup
+		for _, gateway := range a.gateways {
+			commands.Go(func() {
+				_, err := sendQuery(gateway, a.getStartSQL())
+				assert.NoError(a.t, err)
+			})
+			time.Sleep(400 * time.Millisecond)
+		}
+		commands.Wait()
+		a.requireRestorable(a.insertRow())
+	})
+}
+
+func TestCommandsWaitForTheBaseBackupAfterAGap(t *testing.T) {
+	for name, finish := range map[string]func(*archiveTest){"stop": (*archiveTest).stopArchiving, "restore": func(*archiveTest) {}} {
+		t.Run(name, func(t *testing.T) {
+			runArchiveTest(t, day, func(a *archiveTest) {
+				unblock := a.blockBase(2)
+				a.runOutage(func() {
+					a.insertRow()
+					require.NoError(a.t, a.admin.Erase(a.t.Context(), nil))
+				})
+				expected := a.insertRow()
+				// A new archiver has no backoff from the failed attempts.
+				a.runWithoutGateways(func() {})
+				time.AfterFunc(7*time.Second, unblock)
+				finish(a)
+				a.requireLatestState(expected)
+			})
+		})
+	}
+}
+
+func TestFailedStartHidesNoEarlierState(t *testing.T) {
+	runArchiveTest(t, day, func(a *archiveTest) {
+		expected := a.insertRow()
+		a.stopArchiving()
+		a.blockBase(2)
+		for range 2 {
+			later := a.insertRow()
+			_, err := a.send(a.getStartSQL())
+			require.ErrorContains(a.t, err, "base backup")
+			a.requireLatestState(expected)
+			a.query(fmt.Sprintf("CALL ordex_backup('%s')", a.location))
+			expected = later
+		}
+	})
+}
+
+func TestLatestRestoreComparesTimestampsOfBackupAndArchive(t *testing.T) {
+	runArchiveTest(t, day, func(a *archiveTest) {
+		backupSQL := fmt.Sprintf("CALL ordex_backup('%s')", a.location)
+		a.query(backupSQL)
+		require.NoError(a.t, os.WriteFile(filepath.Join(a.location, "manifests", "README.txt"), nil, 0o600))
+		a.clockOffset.Store(int64(-time.Hour))
+		expected := a.insertRow()
+		a.stopArchiving()
+		a.requireLatestState(expected)
+		expected = a.insertRow()
+		a.query(backupSQL)
+		a.requireLatestState(expected)
+	})
+}
+
+func TestFirstListedTimeHasAllAcknowledgedCommits(t *testing.T) {
+	runArchiveTest(t, day, func(a *archiveTest) {
+		a.stopArchiving()
+		// The writers commit between two calls of the archiver.
+		for _, gateway := range a.gateways {
+			a.network.SlowDown(gateway.address, 30*time.Millisecond)
+		}
+		var writers sync.WaitGroup
+		var acknowledgments sync.Map
+		var isStarted atomic.Bool
+		for index := range 64 {
+			writers.Go(func() {
+				time.Sleep(3*time.Second + time.Duration(index)*7*time.Millisecond)
+				for !isStarted.Load() {
+					if reply, err := sendQuery(a.gateways[1], "INSERT INTO t (n) VALUES (7) RETURNING id"); assert.NoError(a.t, err) {
+						acknowledgments.Store(reply.rows[0][0], time.Now())
+					}
+				}
+			})
+		}
+		_, err := a.send(a.getStartSQL())
+		isStarted.Store(true)
+		writers.Wait()
+		require.NoError(a.t, err)
+		firstTime := a.listRanges()[1].From
+		a.query(fmt.Sprintf("CALL ordex_restore_at('%s', '%s', 't', 'copy')", a.location, firstTime))
+		for _, missing := range a.query("SELECT id FROM t EXCEPT SELECT id FROM copy") {
+			acknowledgmentTime, _ := acknowledgments.Load(missing[0])
+			require.GreaterOrEqual(a.t, continuous.FormatTime(acknowledgmentTime.(time.Time).UnixMicro()), firstTime)
+		}
+	})
+}
+
+func TestOnlyASuccessorTakesTheArchiveOfASilentCluster(t *testing.T) {
+	runArchiveTest(t, day, func(first *archiveTest) {
+		second := startArchiveCluster(first.t, first.location, 1)
+		restoreSQL := fmt.Sprintf("CALL ordex_restore('%s', '', '', '')", first.location)
+		first.runWithoutGateways(second.requireStartRefused)
+		// A copy is no successor once the owner has written again.
+		second.query(restoreSQL)
+		first.requireLatestState(first.insertRow())
+		first.runWithoutGateways(second.requireStartRefused)
+		first.requireLatestState(first.insertRow())
+
+		first.runWithoutGateways(func() {
+			second.query("DROP TABLE t")
+			second.query(restoreSQL)
+			second.query(second.getStartSQL())
+		})
+		second.stopArchiving()
+		first.stopArchiving()
+		first.requireStartRefused()
+		third := startArchiveCluster(first.t, first.location, 1)
+		third.query(third.getStartSQL())
+	})
+}
+
+func TestFormerPrimaryCannotArchiveAgain(t *testing.T) {
+	runArchiveTest(t, day, func(primary *archiveTest) {
+		standby := primary.startStandby()
+		require.NoError(standby.t, standby.admin.Promote(standby.t.Context(), false))
+		primary.stopArchiving()
+		primary.requireStartRefused()
+		standby.query(standby.getStartSQL())
+		standby.requireLatestState(standby.insertRow())
+	})
+}
