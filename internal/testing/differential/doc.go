@@ -7,6 +7,7 @@
 //   - testdata/expressions.txt, whose templates are filled with the edge values of every type;
 //   - random schemas, data, writes and queries, under random batch sizes, budgets and split points,
 //     through two gateways and while ranges move;
+//   - reports that are repeated with other parameters, budgets and workers;
 //   - random DO blocks, and random writes inside WITH;
 //   - random documents and queries of text search, and random writes and searches on tables with GIN indexes;
 //   - random nested queries on tables large enough for hashed joins, rewrites and temporary files;

@@ -24,6 +24,8 @@ var (
 
 	evaluationQueryCountFlag = flag.Int("evaluation-queries", 150, "number of queries per type with values that are equal but not identical")
 
+	repetitionCountFlag = flag.Int("repetitions", 24, "number of executions of each repeated statement")
+
 	textCountFlag = flag.Int("texts", 400, "number of random inputs of each statement on text search")
 
 	shapeSchemaCountFlag = flag.Uint64("shape-schemas", 2, "number of sets of large tables for nested queries")
@@ -47,6 +49,7 @@ func TestAgainstPostgres(t *testing.T) {
 	for name, run := range map[string]func(*testing.T, servers){
 		"Scripts": runScripts, "Expressions": runExpressions, "RandomSchemas": runRandomSchemas, "Copy": runCopy, "Pages": runPages, "PlanShapes": runPlanShapes,
 		"Evaluation": runEvaluation, "TextSearch": runTextSearch, "Blocks": runBlocks, "WithWrites": runWithWrites, "InvertedIndexes": runInvertedIndexes,
+		"Repetitions": runRepetitions,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
