@@ -5,4 +5,4 @@
 - **Cause:** Each lookup and each stage with tasks had a free list of its own, whose values were no longer charged. A list bounded the size of one value, but not the sum over stages and nested tasks. Recycled chunks and pages also kept references to old replies and keys.
 - **Fix:** The lists belong to a stage, and all lists of a query together hold at most half of what it has reserved and a quarter of its budget. A reused chunk is cut to its contents, and operators whose buffers have grown are not reused. Charging idle buffers was not tried, since it would take memory from read-ahead.
 - **Test:** `TestRandomPlansHoldWhatTheyReserve`, `TestFinishedLookupsKeepNoBuffers` and `TestNestedTasksKeepNoBuffers` compare the live heap with the reservation.
-- **Cost:** A correlated subquery that buffers more than a few kB for each outer row builds its operators again for each.
+- **Cost:** Operators of correlated subqueries are built again more often. With 20,000 outer rows and `ORDER BY ... LIMIT 1`, the gateway took 2.2 s of CPU for six queries, against 1.4 to 1.7 s (three alternating runs on a busy machine). A page and an export differed by less than their noise.

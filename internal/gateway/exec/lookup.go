@@ -291,7 +291,10 @@ func (l *lookup) addChunk(isRequired bool) bool {
 		l.window.freeChunk(c)
 		return false
 	}
-	c.trimBuffers(keyCapacity)
+	if len(l.window.chunks) > 0 || !l.window.isWithinShare(c) {
+		c.trimBuffers()
+	}
+	c.updateBounds(keyCapacity)
 	l.adoptPrefetchedReads(c)
 	l.window.chunks = append(l.window.chunks, c)
 	return true

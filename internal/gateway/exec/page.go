@@ -67,7 +67,9 @@ func (f *fetcher) newPage() *page { return takeOrAllocate(f.freePages) }
 // recyclePage clears the positions, which would keep their chunks allocated.
 func (f *fetcher) recyclePage(p *page) {
 	clear(p.positions[:cap(p.positions)])
-	p.positions, p.itemIndexes = trimSlice(p.positions), trimSlice(p.itemIndexes)
+	if cap(p.positions) > efficientChunkPositions || f.query.isConcurrent {
+		p.positions, p.itemIndexes = trimSlice(p.positions), trimSlice(p.itemIndexes)
+	}
 	p.clearPositions()
 	f.freePages.put(p, int(unsafe.Sizeof(*p))+pagePositionBytes*cap(p.positions))
 }

@@ -109,10 +109,14 @@ func (c *chunk) appendPositions(firstSpan int, rowIndex int32) {
 	}
 }
 
-// trimBuffers follows the last appendEvent. It gives up what larger contents have left in c, and the arrays that its keys have outgrown.
-func (c *chunk) trimBuffers(initialKeyCapacity int) {
+// trimBuffers follows the last appendEvent. It gives up what larger contents have left in c.
+func (c *chunk) trimBuffers() {
 	c.positions, c.rows.datums = trimSlice(c.positions), trimSlice(c.rows.datums)
 	c.spans.List, c.spans.Keys = trimSlice(c.spans.List), trimSlice(c.spans.Keys)
+}
+
+// updateBounds keeps the positions from referring to the arrays that the keys of c have left.
+func (c *chunk) updateBounds(initialKeyCapacity int) {
 	if cap(c.spans.Keys) == initialKeyCapacity {
 		return
 	}
@@ -123,6 +127,11 @@ func (c *chunk) trimBuffers(initialKeyCapacity int) {
 			spans = spans[1:]
 		}
 	}
+}
+
+// isWithinShare reports whether the capacity that the stage always has covers the buffers of c, so that each page reuses them whole.
+func (w *window) isWithinShare(c *chunk) bool {
+	return !w.query.isConcurrent && c.getBufferBytes() <= w.account.shareBytes/2
 }
 
 func (c *chunk) getBufferBytes() int {
@@ -149,7 +158,9 @@ func (w *window) freeChunk(c *chunk) {
 
 func (w *window) recycleChunk(c *chunk) {
 	w.account.release(c.reservedBytes)
-	c.rows.block = trimSlice(c.rows.block)
+	if !w.isWithinShare(c) {
+		c.rows.block = trimSlice(c.rows.block)
+	}
 	c.rows.reset()
 	c.spans.Reset()
 	clear(c.positions)
