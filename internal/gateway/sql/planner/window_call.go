@@ -10,6 +10,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/data/types/datetime"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/window"
 )
@@ -222,8 +223,9 @@ func (b *binder) bindRangeOffset(s *scope, node *pg.Node, call *windowCall, boun
 		return nil, sqlerror.New(pgerrcode.InvalidColumnReference, "argument of RANGE must not contain variables")
 	}
 	offset, err = expr.NewCast(offset, offsetType, expr.Implicit)
-	if err == nil && (offsetType == types.Float8 || offsetType == types.Numeric) {
-		offset, err = refuseNaNOffset(offset)
+	if err == nil && (offsetType == types.Float8 || offsetType == types.Numeric || offsetType == types.Interval) {
+		offset, err = refuseInvalidOffset(offset)
+		call.Frame.HasIntervals = offsetType == types.Interval
 	}
 	keyValue, keyError := expr.NewCast(key.Value, keyType, expr.Implicit)
 	if err = cmp.Or(err, keyError); err == nil && !keyType.IsInteger() {
@@ -240,16 +242,21 @@ func (b *binder) bindRangeOffset(s *scope, node *pg.Node, call *windowCall, boun
 	}, err
 }
 
-// refuseNaNOffset returns offset with a check, which a constant other than NaN does not need.
-func refuseNaNOffset(offset expr.Expr) (expr.Expr, error) {
+// refuseInvalidOffset returns offset with a check for NaN or a negative interval, which a valid constant does not need.
+func refuseInvalidOffset(offset expr.Expr) (expr.Expr, error) {
 	offsetType := offset.Type()
-	isNaN := func(value types.Datum) bool { return !value.IsNull() && types.FormatText(offsetType, value) == "NaN" }
-	if constant, isConstant := offset.(*expr.Constant); isConstant && !isNaN(constant.Value) {
+	isInvalid := func(value types.Datum) bool {
+		if offsetType.Kind == types.KindInterval {
+			return !value.IsNull() && value.Interval().Compare(datetime.Interval{}) < 0
+		}
+		return !value.IsNull() && types.FormatText(offsetType, value) == "NaN"
+	}
+	if constant, isConstant := offset.(*expr.Constant); isConstant && !isInvalid(constant.Value) {
 		return offset, nil
 	}
 	return expr.NewStableCall("frame_offset", offsetType, []types.Type{offsetType}, []expr.Expr{offset}, func(values []types.Datum) (types.Datum, error) {
-		if isNaN(values[0]) {
-			return types.Null, sqlerror.New(pgerrcode.InvalidPrecedingOrFollowingSize, "frame offset must not be NaN")
+		if isInvalid(values[0]) {
+			return types.Null, sqlerror.New(pgerrcode.InvalidPrecedingOrFollowingSize, "frame offset must not be negative or NaN")
 		}
 		return values[0], nil
 	})

@@ -130,3 +130,5 @@ SELECT id, count(*) OVER w, last_value(id) OVER w FROM timed_sales WINDOW w AS (
 SELECT id, sum(id) OVER w, max(id) OVER w, nth_value(id, 2) OVER w FROM timed_sales WINDOW w AS (ORDER BY sold_at DESC RANGE BETWEEN '1 month' PRECEDING AND '1 month' FOLLOWING) ORDER BY id;
 SELECT id, min(id) OVER w, count(*) OVER w FROM timed_sales WINDOW w AS (ORDER BY sold_at RANGE BETWEEN '1 month' FOLLOWING AND '2 months' FOLLOWING) ORDER BY id;
 SELECT id, count(*) OVER (ORDER BY sold_at RANGE '1 month' PRECEDING) FROM (SELECT * FROM timed_sales ORDER BY sold_at FOR UPDATE) locked LIMIT 300;
+SELECT id, count(*) OVER (ORDER BY sold_at RANGE BETWEEN '1 month -29 days 1 hour' PRECEDING AND '1 month -30 days' FOLLOWING) FROM timed_sales ORDER BY id;
+SELECT count(*) OVER (ORDER BY sold_at RANGE '1 month -31 days' PRECEDING) FROM timed_sales WHERE id < 10;

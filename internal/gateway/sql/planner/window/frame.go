@@ -29,6 +29,8 @@ type Frame struct {
 	CompareKeys [2]types.Comparator
 	// OffsetSigns is 1 or -1 for an integer key, whose bound can overflow. The second argument is then the offset itself.
 	OffsetSigns [2]int64
+	// HasIntervals reports that the arguments refuse a negative offset themselves. '1 month -29 days' is positive, but can move a key back.
+	HasIntervals bool
 }
 
 // getBounds returns the index of the first row of the frame, and the index after its last. arguments are the fields of the
@@ -85,7 +87,7 @@ func (f Frame) findRangeBound(p *partition, side, keyField int, bound types.Datu
 			// The exact bound lies beyond the saturated one.
 			minOrder = max(int([2]Bound{f.Start, f.End}[side]), 0)
 		}
-	case compare(bound, key)*int([2]Bound{f.Start, f.End}[side]) < 0:
+	case !f.HasIntervals && compare(bound, key)*int([2]Bound{f.Start, f.End}[side]) < 0:
 		return 0, errNegativeOffset
 	}
 	if p.rangeBounds == nil {
