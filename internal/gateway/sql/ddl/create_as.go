@@ -48,7 +48,7 @@ func (s *statement) createTableAs(node *pg.CreateTableAsStmt) (err error) {
 		if column.SetType(result.Type); result.HasCollationC {
 			column.Collation = "C"
 		}
-		if err := cmp.Or(s.checkNewColumn(table, column.Name), column.Type.CheckColumnType(), s.checkVersion3Type(column.Type)); err != nil {
+		if err := cmp.Or(s.checkNewColumn(table, column.Name), column.Type.CheckColumnType()); err != nil {
 			return err
 		}
 		table.Columns = append(table.Columns, column)

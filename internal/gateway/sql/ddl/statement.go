@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -148,7 +149,7 @@ func (t *Transaction) executeOnce(ctx context.Context, node *pg.Node, evaluation
 	if err := s.executeNode(node); err != nil {
 		return err
 	}
-	if err := s.storeRenamedLiterals(node, previous); err != nil {
+	if err := cmp.Or(s.checkVersion3Entries(previous), s.storeRenamedLiterals(node, previous)); err != nil {
 		return err
 	}
 	// A statement of several steps has cleared it, but is still the only one of its transaction.

@@ -23,7 +23,11 @@ func (s *statement) createView(node *pg.ViewStmt) error {
 		return sqlerror.NewUnsupported("a view with options")
 	}
 	definer := s.newDefiner(catalog.FormatDefinitionKey(cmp.Or(node.View.Schemaname, catalog.PublicSchemaName), node.View.Relname))
-	view, dependencies, err := definer.DefineView(s.schema, node.Query, syntaxtree.ListNames(node.Aliases))
+	query, err := s.restrictToVersion3(definer, node.Query)
+	if err != nil {
+		return err
+	}
+	view, dependencies, err := definer.DefineView(s.schema, query, syntaxtree.ListNames(node.Aliases))
 	if err != nil {
 		return err
 	}

@@ -109,9 +109,20 @@ func migrateView(schema *catalog.Catalog, object *catalog.Object) {
 			literal.Sval = catalog.FormatName(schema.GetEntry(dependency.ID))
 		}
 	}
+	// At cluster version 3, a gateway of release 0.4 could store a view that needs the later columns.
+	if restricted := HideVersion4Columns(query); restricted == nil || migrator.migrateQuery(schema, object, restricted) != nil {
+		_ = migrator.migrateQuery(schema, object, query)
+	}
+}
+
+// migrateQuery replaces the query of the view object by the bound form of query, unless it fails.
+func (d Definer) migrateQuery(schema *catalog.Catalog, object *catalog.Object, query *pg.Node) error {
 	b, migrated := newBinder(schema, Options{}), object.Clone()
-	query, err = migrator.bind(b, query, func(root *pg.Node) error {
+	query, err := d.bind(b, query, func(root *pg.Node) error {
 		bound, err := b.inspectView(object, root)
+		if err == nil && len(bound.targets) < len(object.View.Columns) {
+			return fmt.Errorf("the query has %d columns, expected %d", len(bound.targets), len(object.View.Columns))
+		}
 		for position, column := range object.View.Columns {
 			// The minimum or maximum of an identifier was a name, and is now an OID.
 			if err == nil && column.Type == types.Text && bound.targets[position].value.Type() == types.OID {
@@ -123,9 +134,13 @@ func migrateView(schema *catalog.Catalog, object *catalog.Object) {
 	if err == nil {
 		migrated.View.Query, err = b.createDefinition(query, nil)
 	}
-	if err == nil && verifyView(schema, migrated, Options{}) == nil {
+	if err == nil {
+		err = verifyView(schema, migrated, Options{})
+	}
+	if err == nil {
 		object.View.Query = migrated.View.Query
 	}
+	return err
 }
 
 // hasVariants reports whether node calls a function or operator that has a legacy variant.
