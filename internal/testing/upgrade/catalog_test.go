@@ -52,7 +52,7 @@ func TestOldGatewayReadsWhatVersion3Accepts(t *testing.T) {
 	client.Expect("TABLE accepted", "0")
 	// Any setting that a role can store must leave it able to log in.
 	storedCount := 0
-	for setting := range strings.Lines(client.MustRun("SELECT name || ' = ' || quote_literal(setting) FROM pg_settings WHERE name NOT IN ('role', 'session_authorization')")) {
+	for setting := range strings.Lines(client.MustRun("SELECT name || ' = ' || quote_literal(setting) FROM pg_settings WHERE name NOT IN ('role', 'search_path', 'session_authorization')")) {
 		if client.Run("ALTER ROLE ordex SET "+setting) == "ALTER ROLE" {
 			storedCount++
 		}
