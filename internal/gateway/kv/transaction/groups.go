@@ -84,7 +84,7 @@ func (s *groupSet) recordPrepare(groupID, sequence uint32, outcome *storepb.Outc
 	})
 }
 
-func (s *groupSet) recordUndo(request *storepb.UndoRequest, outcome *storepb.Outcome) error {
+func (s *groupSet) recordUndo(request *storepb.UndoRequest, outcome *storepb.Outcome, isComplete bool) error {
 	if request.HasNoIntents {
 		outcome = nil
 	}
@@ -96,7 +96,7 @@ func (s *groupSet) recordUndo(request *storepb.UndoRequest, outcome *storepb.Out
 			return group
 		}
 		group.unansweredCount, group.sequence = 0, request.ThroughSequence
-		if outcome.ResumeIndex == 0 && !request.KeepsLocks {
+		if isComplete && !request.KeepsLocks {
 			group.sequence = request.AfterSequence
 		}
 		return group

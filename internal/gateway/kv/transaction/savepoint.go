@@ -98,10 +98,11 @@ func (t *Transaction) undo(ctx context.Context, after, through uint32, keepsLock
 		flushCalls(calls)
 		var unfinished []*storepb.UndoRequest
 		for i, request := range requests {
-			if err := t.finishUndoCall(ctx, request, calls[i]); err != nil {
+			isComplete, err := t.finishUndoCall(ctx, request, calls[i])
+			if err != nil {
 				return err
 			}
-			if request.ResumeIndex != 0 {
+			if !isComplete {
 				unfinished = append(unfinished, request)
 			}
 		}
@@ -110,14 +111,17 @@ func (t *Transaction) undo(ctx context.Context, after, through uint32, keepsLock
 	return nil
 }
 
-func (t *Transaction) finishUndoCall(ctx context.Context, request *storepb.UndoRequest, call *route.LeaderCall) error {
+func (t *Transaction) finishUndoCall(ctx context.Context, request *storepb.UndoRequest, call *route.LeaderCall) (isComplete bool, err error) {
 	outcome, err := call.Wait(ctx)
 	if err != nil {
-		return err
+		return false, err
 	}
 	if outcome.Code != storepb.Code_CODE_OK {
-		return newRefusalError(request.GroupId, outcome)
+		return false, newRefusalError(request.GroupId, outcome)
 	}
+	// A step also finds nothing at its ResumeIndex if another copy of a request has removed that prepare. So only one that starts at
+	// the last remaining prepare proves the end.
+	isComplete = outcome.ResumeIndex == 0 && (request.ResumeIndex == 0 || request.KeepsLocks)
 	request.ResumeIndex = outcome.ResumeIndex
-	return t.groups.recordUndo(request, outcome)
+	return isComplete, t.groups.recordUndo(request, outcome, isComplete)
 }

@@ -43,6 +43,7 @@ func TestTransactions(t *testing.T) {
 	t.Run("LargeTransaction", f.testLargeTransaction)
 	t.Run("PreparesOfLargeFlushAreShort", f.testPreparesOfLargeFlushAreShort)
 	t.Run("RestartSendsOnlyChangedRows", f.testRestartSendsOnlyChangedRows)
+	t.Run("RepeatedUndoStep", f.testRepeatedUndoStep)
 	t.Run("LatePrepare", f.testLatePrepare)
 	t.Run("LockWaitBetweenMoves", f.testLockWaitBetweenMoves)
 	t.Run("LostCommitReply", f.testLostCommitReply)
@@ -201,6 +202,27 @@ func (f writeFixture) testLatePrepare(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, storepb.Code_CODE_FENCED, outcome.Code)
 	kvtest.RequireValues(t, kvtest.BeginReader(t, f.client), []string{"kept", ""}, kept, undone)
+}
+
+func (f writeFixture) testRepeatedUndoStep(t *testing.T) {
+	index, proxy := kvtest.CreateIndex(t, f.client), kvtest.StartFaultProxy(t)
+	client := kvtest.OpenClient(t, f.cluster, proxy, kv.Config{})
+	writes := client.BeginTransaction(kvtest.BeginReader(t, client))
+	// These writes spill, and their undo takes several steps.
+	for row := range 60000 {
+		writes.Insert(index.MakeKey(row), make([]byte, 1000))
+		require.NoError(t, writes.FlushIfFull(t.Context()))
+	}
+	require.NoError(t, writes.EndStatement(t.Context()))
+	var stepCount atomic.Int32
+	proxy.Inject(func(_ string, method transport.Method) kvtest.Fault {
+		return kvtest.Fault{IsBroken: method == storepb.MethodUndo && stepCount.Add(1) == 2}
+	})
+	require.NoError(t, writes.RollBackTo(t.Context(), kv.Savepoint{}))
+	require.NoError(t, writes.Commit(t.Context()))
+	values, err := kvtest.ScanValues(t.Context(), kvtest.BeginReader(t, f.client), index.MakeKey(), (index + 1).MakeKey(), 0, kv.ReadOptions{MaxBytes: 1 << 20, Bulk: true})
+	require.NoError(t, err)
+	require.Empty(t, values)
 }
 
 func (f writeFixture) testLockWaitBetweenMoves(t *testing.T) {
