@@ -114,6 +114,7 @@ Start with [the executor](decisions/executor.md), [snapshots](decisions/snapshot
 - [The change log and continuous backup](decisions/change-log.md)
 - [Continuing after a lost quorum](decisions/forced-recovery.md)
 - [Publishing through logical replication](decisions/logical-replication-publisher.md)
+- [Events instead of net effects](decisions/logical-replication-events.md)
 - [Live migration from PostgreSQL](decisions/migration.md)
 
 ### Schemas and SQL

@@ -58,6 +58,9 @@ func ApplyChanges(ctx context.Context, client *kv.Client, workerCount int, produ
 	}
 	workers.Go(func() error {
 		err := produce(ctx, func(change storepb.Change) {
+			if change.IsOldRow() {
+				return
+			}
 			index := int(xxhash.Sum64(change.Key[:encoding.GetPrefixLength(change.Key)]) % uint64(workerCount))
 			if batches[index] = storepb.AppendWrite(batches[index], getWriteKind(change), change.Key, change.Value); len(batches[index]) >= applyBatchBytes {
 				sendBatch(index)
@@ -112,6 +115,9 @@ func CommitChanges(ctx context.Context, transaction *kv.Transaction, produce fun
 	defer cancel(nil)
 	transaction.BeginStatement(blindWrites)
 	err := produce(ctx, func(change storepb.Change) {
+		if change.IsOldRow() {
+			return
+		}
 		if transaction.WriteUnlocked(getWriteKind(change), change.Key, change.Value); transaction.GetSizeBytes() < ApplierWorkerBytes {
 			return
 		}

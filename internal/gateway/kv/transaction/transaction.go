@@ -40,6 +40,7 @@ type Transaction struct {
 
 	// usesLockTables is false for a transaction that began at cluster version 3.
 	usesLockTables, defersWrites bool
+	acceptsEvents                bool
 	// buffers has the unsent writes of the current statement. deferred has the writes and locks of finished statements that are
 	// not prepared yet, in order. It is only appended to, so a copy is a savepoint.
 	buffers  bufferSet
@@ -90,6 +91,7 @@ func (c *Client) Begin(r *read.Reader) *Transaction {
 	identity := &storepb.Transaction{Id: c.Mirror.NewTransactionID(), GatewayId: c.Mirror.GatewayID(), Snapshot: r.Snapshot().Timestamp}
 	t := &Transaction{client: c, reader: r, identity: identity, pin: r.RetainSnapshot(), groups: groupSet{groups: map[uint32]groupWrites{}}}
 	t.usesLockTables = c.Node.GetClusterVersion() >= version.Sale
+	t.acceptsEvents = c.Node.GetClusterVersion() >= version.Correctness
 	t.defersWrites, t.catalogVersion = t.usesLockTables, r.Snapshot().Catalog.Version
 	t.buffers[flushWrites] = newWriteBuffer()
 	r.SetTransaction(t)
@@ -127,6 +129,9 @@ func (t *Transaction) WriteOldRow(key, value []byte) {
 		t.WriteUnlocked(storepb.Delete, key, value)
 	}
 }
+
+// AcceptsEvents reports whether the old rows of the transaction may hold the events of logical replication, which release 0.4 would misread.
+func (t *Transaction) AcceptsEvents() bool { return t.acceptsEvents }
 
 // Insert is Put, but a later flush fails with *KeyExistsError if key exists.
 func (t *Transaction) Insert(key, value []byte) {

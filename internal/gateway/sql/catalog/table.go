@@ -36,7 +36,7 @@ type Table struct {
 	Statistics *Statistics `json:"statistics,omitempty"`
 	// ReplicaIdentity and CopiedIndexID need cluster version 4.
 	ReplicaIdentity ReplicaIdentity `json:"replica_identity,omitempty"`
-	// CopiedIndexID is the previous primary index, if the commit that replaced it has only rewritten its rows.
+	// CopiedIndexID is the previous primary index, if the commit that replaced it has only rewritten its rows, or has events for its other changes.
 	CopiedIndexID uint32 `json:"copied_index,omitempty"`
 	// oldRowPositions is set by BuildLayouts.
 	oldRowPositions []int

@@ -140,6 +140,9 @@ func (s *statement) truncateTables(node *pg.TruncateStmt) error {
 	if err == nil && node.RestartSeqs {
 		err = s.lockRestartedSequences(tables)
 	}
+	if err == nil {
+		err = s.recordTruncation(node, tables)
+	}
 	if err != nil {
 		return err
 	}

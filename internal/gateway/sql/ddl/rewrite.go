@@ -100,14 +100,14 @@ func (s *statement) dropPrimaryKey(table *catalog.Table) error {
 	})
 }
 
-// markRewrite returns the table that change stores. Its CopiedIndexID tells logical replication that the new indexes have no new rows.
+// markRewrite returns the table that change stores. Its CopiedIndexID tells logical replication to ignore the new indexes.
 func (t *Transaction) markRewrite(change *pendingChange) *catalog.Table {
 	if change.committed == nil || change.working == nil || change.keepsPrimaryIndex() || change.working.HasTextFormat {
 		return change.working
 	}
 	marked := change.working.Clone()
 	marked.CopiedIndexID = 0
-	if !change.isTruncated && !t.host.HasWritten(marked.ID) {
+	if t.host.GetWrites().AcceptsEvents() || !change.isTruncated && !t.host.HasWritten(marked.ID) {
 		marked.CopiedIndexID = change.committed.GetPrimaryIndex().ID
 	}
 	return marked

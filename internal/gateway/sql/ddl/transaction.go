@@ -76,6 +76,8 @@ type Transaction struct {
 	alteredCounterIDs []uint32
 	// addedForeignKeys has those of the latest statement.
 	addedForeignKeys []foreignKeyName
+	// truncation is that of the latest TRUNCATE.
+	truncation Truncation
 	// settings is nil unless the transaction has changed those of the database.
 	settings *metapb.DatabaseSettings
 }
@@ -246,6 +248,9 @@ func (t *Transaction) listSplitKeys() (keys [][]byte) {
 
 // PrepareCommit adds the changes to the host's writes, which the caller then commits.
 func (t *Transaction) PrepareCommit(ctx context.Context) error {
+	if err := t.excludeWritersOfRepublishedTables(ctx); err != nil {
+		return err
+	}
 	if err := t.waitForRemainingWriters(ctx); err != nil {
 		return err
 	}

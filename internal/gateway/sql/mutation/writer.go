@@ -55,6 +55,7 @@ type Writer struct {
 	Sink Sink
 	// Observer may be nil.
 	Observer RowObserver
+	Events   EventSource
 	// LoadsDump replaces MaxRowBytes by MaxDumpedRowBytes.
 	LoadsDump bool
 	// host may be nil.
@@ -94,6 +95,7 @@ func (w *Writer) InsertRow(table *catalog.Table, row []types.Datum) error {
 			return err
 		}
 	}
+	w.recordChange(table, nil, row)
 	return nil
 }
 
@@ -130,7 +132,7 @@ func (w *Writer) UpdateRow(table *catalog.Table, oldRow, newRow []types.Datum) e
 		}
 		changesKey = changesKey || index.Unique && index.IsPlain() && (changesUniqueKey || changesKeyRepresentation(index, oldRow, newRow))
 	}
-	w.recordOldRow(table, oldRow, newRow)
+	w.recordChange(table, oldRow, newRow)
 	if changesKey {
 		w.lockTableRow(table, oldRow, storepb.LockMode_LOCK_MODE_UPDATE)
 	}
@@ -220,7 +222,7 @@ func (w *Writer) DeleteRow(table *catalog.Table, row []types.Datum) {
 			w.deleteEntry(w.key, isUnique)
 		}
 	}
-	w.recordOldRow(table, row, nil)
+	w.recordChange(table, row, nil)
 }
 
 func (w *Writer) observeRow(oldRow, newRow []types.Datum) {

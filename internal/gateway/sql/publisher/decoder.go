@@ -21,6 +21,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
+	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
 )
 
 const (
@@ -52,6 +53,9 @@ type decoder struct {
 	storedCatalog *feed.Catalog
 	decodeCatalog func(*feed.Catalog) (*catalog.Catalog, error)
 	relations     *relationSet
+	// previousRelations is nil unless the current commit changes the catalog. definedRelations has its definitions, by index.
+	previousRelations *relationSet
+	definedRelations  map[uint64]*relation
 	// missingNames has the absent publications, until a change has caused a warning about them.
 	missingNames []string
 
@@ -60,7 +64,8 @@ type decoder struct {
 	// timestamp is that of the current commit, which has emptied the truncated tables and attached the rows of the imported ones.
 	timestamp           uint64
 	truncated, imported []*relation
-	changes             *netEffect
+	changes             *commitChanges
+	hasEvents           bool
 
 	encoder        encoder
 	evaluation     expr.Context
@@ -91,8 +96,9 @@ func (s *Slots) openDecoder(ctx context.Context, slotName string, startLSN uint6
 		return nil, err
 	}
 	d.evaluation.Environment = s.host.NewEnvironment(0)
-	d.encoder = encoder{sink: sink, format: d.options.format, environment: &d.evaluation.Environment, descriptions: map[uint32]string{}}
-	d.changes = newNetEffect(s.TempDirectory, &d.memory, d.reportProgress)
+	d.encoder = encoder{sink: sink, format: d.options.format, environment: &d.evaluation.Environment, descriptions: map[uint32]description{}}
+	d.definedRelations = map[uint64]*relation{}
+	d.changes = newCommitChanges(s.TempDirectory, &d.memory, d.reportProgress)
 	return d, d.loadRelations()
 }
 
@@ -114,17 +120,13 @@ func (d *decoder) loadRelations() error {
 	if err != nil {
 		return err
 	}
-	var publications []*catalog.Publication
 	d.missingNames = nil
 	for _, name := range d.options.publicationNames {
-		object := schema.ResolveObject(catalog.KindPublication, "", name)
-		if object != nil {
-			publications = append(publications, object.Publication)
-		} else {
+		if schema.ResolveObject(catalog.KindPublication, "", name) == nil {
 			d.missingNames = append(d.missingNames, name)
 		}
 	}
-	d.relations = newRelationSet(schema, publications)
+	d.relations = newRelationSet(schema, d.options.publicationNames)
 	return nil
 }
 
@@ -151,15 +153,27 @@ func (d *decoder) addRecord(record storepb.ChangeRecord) error {
 			WithDetail("The publication does not exist at this position of the change log."))
 	}
 	decodingError := record.VisitChanges(func(change storepb.Change) {
-		if err != nil {
-			return
-		}
-		var r *relation
-		if r, err = d.relations.findRelation(encoding.GetIndexID(change.Key)); r != nil && err == nil && r.rewriteTimestamp != d.timestamp {
-			err = cmp.Or(d.memory.ensureAvailable(rowCopyCount*len(change.Value)), d.changes.addChange(r, change))
+		if err == nil {
+			err = cmp.Or(d.addChange(change), d.reportProgress())
 		}
 	})
-	return cmp.Or(err, decodingError, d.reportProgress())
+	return cmp.Or(err, decodingError)
+}
+
+func (d *decoder) addChange(change storepb.Change) error {
+	if event, isEvent := mutation.ParseEvent(change); isEvent {
+		return cmp.Or(d.memory.ensureAvailable(rowCopyCount*len(change.Value)), d.addEvent(event, change))
+	}
+	indexID := encoding.GetIndexID(change.Key)
+	r, err := d.relations.findRelation(indexID)
+	// An escrow update may precede the schema change that has ended the publication of its index.
+	if r == nil && err == nil && d.previousRelations.hasPrimaryIndex(indexID) {
+		r, err = d.previousRelations.findRelation(indexID)
+	}
+	if r == nil || err != nil || r.rewriteTimestamp == d.timestamp {
+		return err
+	}
+	return cmp.Or(d.memory.ensureAvailable(rowCopyCount*len(change.Value)), d.changes.addChange(change, indexID == r.GetPrimaryIndex().ID))
 }
 
 // advanceTo sends the commits before timestamp, and makes that the current one.
@@ -189,6 +203,7 @@ func (d *decoder) advanceTo(timestamp uint64) error {
 // applyCatalogEdit also finds the tables whose rows the current commit replaces, by their new primary indexes.
 func (d *decoder) applyCatalogEdit(edit *metapb.CatalogEdit) error {
 	previousSchema := d.relations.schema
+	d.previousRelations = d.relations
 	d.storedCatalog = d.storedCatalog.Edit(edit)
 	if err := d.loadRelations(); err != nil {
 		return err
@@ -223,11 +238,16 @@ func (d *decoder) isAttached(indexID uint32) bool {
 }
 
 func (d *decoder) sendCommit() error {
-	defer d.changes.reset()
+	defer d.resetCommit()
 	if d.changes.recordCount+len(d.truncated)+len(d.imported) == 0 {
 		return nil
 	}
-	err := d.changes.sortChanges(d.relations)
+	var err error
+	if d.hasEvents {
+		err = d.changes.sortEvents()
+	} else {
+		err = d.changes.sortChanges(d.relations)
+	}
 	maxChangeCount := uint64(d.changes.stepCount + 1)
 	if len(d.imported) > 0 {
 		maxChangeCount = changelog.MaxMessageCount
@@ -238,19 +258,26 @@ func (d *decoder) sendCommit() error {
 		slices.SortFunc(relations, func(a, b *relation) int { return cmp.Or(cmp.Compare(a.depth, b.depth), cmp.Compare(a.ID, b.ID)) })
 	}
 	if err == nil && len(d.truncated) > 0 {
-		err = d.encoder.sendTruncation(d.truncated)
+		err = d.encoder.sendTruncation(d.truncated, 0)
 	}
-	if err == nil {
+	if err == nil && d.hasEvents {
+		err = d.sendEvents()
+	} else if err == nil {
 		err = d.changes.visitChanges(d.relations, d.sendChange)
 	}
 	for i := 0; i < len(d.imported) && err == nil; i++ {
 		err = d.sendImportedRows(d.imported[i])
 	}
-	d.truncated, d.imported = nil, nil
 	if err != nil {
 		return err
 	}
 	return d.encoder.endTransaction()
+}
+
+func (d *decoder) resetCommit() {
+	d.changes.reset()
+	clear(d.definedRelations)
+	d.truncated, d.imported, d.previousRelations, d.hasEvents = nil, nil, nil, false
 }
 
 // getIntervalStartTime stands in for the time of a commit that shares its sample of the clock with the previous interval.
@@ -264,6 +291,9 @@ func (d *decoder) getIntervalStartTime() int64 {
 // sendChange applies the row filters. As in PostgreSQL, an update of which only one row passes becomes an insert or a deletion.
 func (d *decoder) sendChange(r *relation, change rowChange, part changeFlags) error {
 	operation := [...]catalog.Operation{wasLive: catalog.PublishDelete, isLive: catalog.PublishInsert, isUpdate: catalog.PublishUpdate}[change.flags&isUpdate]
+	if !r.hasOperation(operation) {
+		return nil
+	}
 	oldRow, newRow, err := d.decodeRows(r, change)
 	selectRow := func(row []types.Datum, flag changeFlags) []types.Datum {
 		isPublished := false
@@ -287,14 +317,18 @@ func (d *decoder) decodeRows(r *relation, change rowChange) (oldRow, newRow []ty
 	if change.flags.hasAll(isLive) {
 		newRow, err = d.newRow.decodeEntry(r, change.key, change.value)
 	}
+	oldKey := change.oldKey
+	if len(oldKey) == 0 {
+		oldKey = change.key
+	}
 	switch {
 	case err != nil || !change.flags.hasAll(wasLive):
 	case len(change.oldValue) > 0:
-		oldRow, err = d.oldRow.decodeEntry(r, change.key, change.oldValue)
-	case newRow != nil:
+		oldRow, err = d.oldRow.decodeEntry(r, oldKey, change.oldValue)
+	case newRow != nil && len(change.oldKey) == 0:
 		oldRow = newRow
 	default:
-		oldRow, err = d.oldRow.decodePrimaryKey(r, change.key)
+		oldRow, err = d.oldRow.decodePrimaryKey(r, oldKey)
 	}
 	return oldRow, newRow, err
 }

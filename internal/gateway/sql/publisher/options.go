@@ -2,6 +2,7 @@ package publisher
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -16,6 +17,7 @@ const maxProtocolVersion = 4
 
 // outputOptions are the options of pgoutput that have an effect.
 type outputOptions struct {
+	// publicationNames is sorted, and has no duplicates.
 	publicationNames []string
 	format           types.Format
 }
@@ -32,7 +34,9 @@ func parseOutputOptions(options map[string]string) (result outputOptions, err er
 				return result, sqlerror.Newf(pgerrcode.FeatureNotSupported, "proto_version is %d, expected 1 to %d", number, maxProtocolVersion)
 			}
 		case "publication_names":
-			result.publicationNames, _ = catalog.SplitIdentifiers(text, ',')
+			names, _ := catalog.SplitIdentifiers(text, ',')
+			slices.Sort(names)
+			result.publicationNames = slices.Compact(names)
 			isValid = len(result.publicationNames) > 0
 		case "binary":
 			if flag.Bool() {

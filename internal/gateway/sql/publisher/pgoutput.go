@@ -44,9 +44,15 @@ type encoder struct {
 	// nextLSN is the position of the next change.
 	nextLSN uint64
 	isBegun bool
-	// descriptions has the last Relation message of each table, by ID.
-	descriptions map[uint32]string
+	// descriptions has the last one of each table, by ID.
+	descriptions map[uint32]description
 	buffer       []byte
+}
+
+// description is a version of a table with its Relation message.
+type description struct {
+	relation *relation
+	message  string
 }
 
 // startTransaction numbers at most maxChangeCount changes so that they precede the commit. A client such as Debezium needs
@@ -84,23 +90,24 @@ func (e *encoder) prepareChange(r *relation) (err error) {
 		message := appendUint64s(append(e.buffer[:0], messageBegin), e.commit.getFinalLSN(), uint64(e.commit.time))
 		err = e.sendMessage(binary.BigEndian.AppendUint32(message, changelog.ConvertToTransactionID(e.commit.timestamp)))
 	}
-	if err == nil && r.outputs == nil {
+	if err == nil && e.descriptions[r.ID].relation != r {
 		err = e.describeRelation(r)
 	}
 	return err
 }
 
 func (e *encoder) describeRelation(r *relation) error {
-	description := appendStrings(appendOID([]byte{messageRelation}, r), r.GetSchemaName(), r.Name)
-	description = binary.BigEndian.AppendUint16(append(description, r.ReplicaIdentity.GetCode()...), uint16(len(r.columns)))
+	relationMessage := appendStrings(appendOID([]byte{messageRelation}, r), r.GetSchemaName(), r.Name)
+	relationMessage = binary.BigEndian.AppendUint16(append(relationMessage, r.ReplicaIdentity.GetCode()...), uint16(len(r.columns)))
 	var messages [][]byte
+	r.outputs = r.outputs[:0]
 	for _, position := range r.columns {
 		column, flags := &r.Columns[position], byte(0)
 		if slices.Contains(r.identity, position) {
 			flags = 1
 		}
-		description = appendStrings(append(description, flags), column.Name)
-		description = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(description, column.Type.OID()), uint32(column.Type.Modifier()))
+		relationMessage = appendStrings(append(relationMessage, flags), column.Name)
+		relationMessage = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(relationMessage, column.Type.OID()), uint32(column.Type.Modifier()))
 		r.outputs = append(r.outputs, types.GetOutputFunc(column.Type, e.format))
 		if enum := column.Type.GetEnum(); enum != nil {
 			name := enum.Name
@@ -110,11 +117,11 @@ func (e *encoder) describeRelation(r *relation) error {
 			messages = append(messages, appendStrings(binary.BigEndian.AppendUint32([]byte{messageType}, column.Type.OID()), enum.Schema, name))
 		}
 	}
-	if e.descriptions[r.ID] == string(description) {
+	isKnown := e.descriptions[r.ID].message == string(relationMessage)
+	if e.descriptions[r.ID] = (description{r, string(relationMessage)}); isKnown {
 		return nil
 	}
-	e.descriptions[r.ID] = string(description)
-	for _, message := range append(messages, description) {
+	for _, message := range append(messages, relationMessage) {
 		if err := e.sendMessage(message); err != nil {
 			return err
 		}
@@ -159,8 +166,8 @@ func (e *encoder) appendRow(message []byte, tag byte, r *relation, row []types.D
 	return message
 }
 
-func (e *encoder) sendTruncation(relations []*relation) error {
-	message := append(binary.BigEndian.AppendUint32([]byte{messageTruncate}, uint32(len(relations))), 0)
+func (e *encoder) sendTruncation(relations []*relation, options byte) error {
+	message := append(binary.BigEndian.AppendUint32([]byte{messageTruncate}, uint32(len(relations))), options)
 	for _, r := range relations {
 		if err := e.prepareChange(r); err != nil {
 			return err

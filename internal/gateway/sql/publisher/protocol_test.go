@@ -142,10 +142,10 @@ func testChangeOrder(t *testing.T, _ *cluster.Cluster, client *sqltest.Client, c
 	require.NoError(t, c.startReplication("main", 0))
 	for _, test := range [][2]string{
 		{"INSERT INTO items VALUES (1, 1), (2, 2), (3, 3); INSERT INTO parts VALUES (10, 3)", "I1 I2 I3 I10"},
-		{"INSERT INTO items VALUES (4), (5); UPDATE items SET body = 'x' WHERE id > 2; DELETE FROM items WHERE id = 5", "U3 I4"},
+		{"INSERT INTO items VALUES (4), (5); UPDATE items SET body = 'x' WHERE id > 2; DELETE FROM items WHERE id = 5", "I4 I5 U3 U4 U5 D5"},
 		{"UPDATE items SET code = 9 WHERE id = 2; UPDATE items SET code = 2 WHERE id = 1", "U2 U1"},
-		{"UPDATE items SET code = NULL WHERE id = 1; UPDATE items SET code = 2 WHERE id = 2; UPDATE items SET code = 9 WHERE id = 1", "D1 D2 I1 I2"},
-		{"UPDATE items SET id = 0 WHERE id = 4", "D4 I0"},
+		{"UPDATE items SET code = NULL WHERE id = 1; UPDATE items SET code = 2 WHERE id = 2; UPDATE items SET code = 9 WHERE id = 1", "U1 U2 U1"},
+		{"UPDATE items SET id = 0 WHERE id = 4", "U0"},
 		{"DELETE FROM parts; DELETE FROM items WHERE id = 3", "D10 D3"},
 		{"CREATE TABLE hashed (id int PRIMARY KEY) WITH (hash_buckets = 4); INSERT INTO hashed VALUES (700)", "I700"},
 		{"DELETE FROM hashed", "D700"},
@@ -153,7 +153,8 @@ func testChangeOrder(t *testing.T, _ *cluster.Cluster, client *sqltest.Client, c
 		client.MustRun(test[0])
 		c.expectTransaction(test[1])
 	}
-	client.Expect("DELETE FROM items; ALTER TABLE items REPLICA IDENTITY FULL", "DELETE 3\nERROR 0A000")
+	client.MustRun("DELETE FROM items; ALTER TABLE items REPLICA IDENTITY FULL")
+	c.expectTransaction("D0 D1 D2")
 }
 
 func testPositions(t *testing.T, started *cluster.Cluster, client *sqltest.Client, c consumer) {

@@ -12,6 +12,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/testing/clustertest"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
+	"ordex.invalid/ordex.git/internal/tools/cluster"
 )
 
 func TestScriptsEqualPostgreSQL(t *testing.T) {
@@ -56,10 +57,13 @@ func (s *subscription) waitUntilEqual(tableNames ...string) {
 	}
 }
 
-// The subscriber has the same unique indexes, and so refuses changes in an invalid order.
 func TestSubscriberAppliesRandomTransactions(t *testing.T) {
 	t.Parallel()
-	started := sqltest.StartCluster(t)
+	testRandomTransactions(t, sqltest.StartCluster(t))
+}
+
+// The subscriber has the same unique indexes, and so refuses changes in an invalid order.
+func testRandomTransactions(t *testing.T, started *cluster.Cluster) {
 	s := startSubscriber(t, started.DSNs[1], `CREATE TYPE size AS ENUM ('small', 'large');
 		CREATE TABLE by_key (id int PRIMARY KEY, code int NOT NULL, body text, size size DEFAULT 'large', UNIQUE (code) INCLUDE (body));
 		CREATE TABLE by_numeric (id numeric PRIMARY KEY, code int NOT NULL UNIQUE, body text);

@@ -25,22 +25,23 @@ type relation struct {
 	decoders map[uint32]*encoding.Decoder
 	// rewriteTimestamp is that of a commit that has only copied the rows into new indexes, or 0. As in PostgreSQL, it is not sent.
 	rewriteTimestamp uint64
-	// outputs is parallel to columns. It is nil until the relation has been described to the client.
+	// outputs is parallel to columns. It is set when the relation is described to the client.
 	outputs []types.OutputFunc
 }
 
 // relationSet has the published tables of one catalog.
 type relationSet struct {
-	schema       *catalog.Catalog
-	publications []*catalog.Publication
+	schema *catalog.Catalog
+	// publicationNames is sorted.
+	publicationNames []string
 	// tables has the table of each unique index, and byIndexID its relation, which is built at the first use and is nil if unpublished.
 	tables    map[uint32]*catalog.Table
 	byIndexID map[uint32]*relation
 	depths    map[*catalog.Table]uint16
 }
 
-func newRelationSet(schema *catalog.Catalog, publications []*catalog.Publication) *relationSet {
-	s := &relationSet{schema, publications, map[uint32]*catalog.Table{}, map[uint32]*relation{}, map[*catalog.Table]uint16{}}
+func newRelationSet(schema *catalog.Catalog, publicationNames []string) *relationSet {
+	s := &relationSet{schema, publicationNames, map[uint32]*catalog.Table{}, map[uint32]*relation{}, map[*catalog.Table]uint16{}}
 	for _, table := range schema.ListTables() {
 		for _, index := range table.Indexes {
 			if index.Unique || index == table.GetPrimaryIndex() {
@@ -61,24 +62,30 @@ func (s *relationSet) findRelation(indexID uint32) (*relation, error) {
 	if table := s.tables[indexID]; table != nil && table.GetPrimaryIndex().ID != indexID {
 		found, err = s.findRelation(table.GetPrimaryIndex().ID)
 	} else if table != nil {
-		found, err = s.buildRelation(table)
+		found, err = s.buildRelation(s.schema.GetPublishedDefinition(table))
 	}
 	s.byIndexID[indexID] = found
 	return found, err
 }
 
-func (s *relationSet) buildRelation(table *catalog.Table) (_ *relation, err error) {
+// hasPrimaryIndex is false if s is nil.
+func (s *relationSet) hasPrimaryIndex(indexID uint32) bool {
+	return s != nil && s.tables[indexID] != nil && s.tables[indexID].GetPrimaryIndex().ID == indexID
+}
+
+// buildRelation returns nil unless a requested publication has an operation of the table.
+func (s *relationSet) buildRelation(definition catalog.PublishedDefinition) (_ *relation, err error) {
+	table := definition.Table
 	r := &relation{Table: table, identity: table.ListReplicaIdentity(), filters: map[catalog.Operation]expr.Expr{}, depth: s.computeDepth(table)}
-	for _, publication := range s.publications {
-		member, isPublished := s.schema.FindPublishedTable(publication, table)
-		if !isPublished {
+	for _, member := range definition.Memberships {
+		if _, isRequested := slices.BinarySearch(s.publicationNames, member.PublicationName); !isRequested {
 			continue
 		}
 		if r.columns != nil && !slices.Equal(r.columns, member.ListColumns(table)) {
 			return nil, sqlerror.Newf(pgerrcode.FeatureNotSupported, `cannot use different column lists for table "%s" in different publications`, table.GetKey())
 		}
 		r.columns = member.ListColumns(table)
-		for _, operation := range publication.Operations {
+		for _, operation := range member.Operations {
 			if err := r.addFilter(operation, member.BuildFilter(table)); err != nil {
 				return nil, err
 			}

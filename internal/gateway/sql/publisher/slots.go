@@ -1,8 +1,8 @@
 // Package publisher sends the change log to PostgreSQL's logical replication clients (docs/internals/change-log.md).
 //
 // A session claims a slot (slots.go), and a decoder reads the commits after its cursor with the catalog of their time (decoder.go).
-// It reduces each to its net effect, in an order that a subscriber can apply (net_effect.go), and encodes that as pgoutput
-// does (pgoutput.go). stream.go exchanges those messages and the client's confirmations.
+// It sorts the events of each into the order of their statements (events.go), and encodes them as pgoutput does (pgoutput.go).
+// stream.go exchanges those messages and the client's confirmations.
 package publisher
 
 import (

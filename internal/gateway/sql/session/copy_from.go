@@ -169,6 +169,7 @@ func (p *portal) insertCopyRows(target *copyTarget, tracker *lineTracker) error 
 	ctx, reader, writer := p.getContext(), tracker.reader, mutation.Writer{Sink: tracker, LoadsDump: p.isInDumpMode()}
 	writer.SetHost(functionHost{p.components})
 	writer.Observer = p.transaction.ObserveRows(target.table.Table, &p.context.Environment)
+	writer.Events = p.transaction.GetEventSource(target.table.Table)
 	values, row := make([]types.Datum, len(target.columns)), make([]types.Datum, len(target.table.Columns))
 	for p.rowCount = 0; ; p.rowCount++ {
 		if err := reader.ReadRow(values); errors.Is(err, io.EOF) {

@@ -89,7 +89,7 @@ func (p *portal) loadTable(plan *cachedPlan, tableID uint32) (rowCount int64, er
 		return 0, err
 	}
 	target, err := newCopyTarget(table, nil)
-	writer, row := mutation.Writer{Sink: p.transaction.GetWrites()}, make([]types.Datum, len(table.Columns))
+	writer, row := mutation.Writer{Sink: p.transaction.GetWrites(), Events: p.transaction.GetEventSource(table)}, make([]types.Datum, len(table.Columns))
 	writer.SetHost(host)
 	for p.kind = kindWrite; err == nil; rowCount++ {
 		var values []types.Datum

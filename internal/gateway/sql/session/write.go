@@ -159,6 +159,8 @@ func (p *portal) applyRows(statement *planner.Statement, compiled *compiledPlan,
 	p.execution.Begin(p.transaction.GetWrites(), functionHost{p.components}, statement, compiled.target, &p.context)
 	if statement.Mutation != nil {
 		p.execution.Observer = p.transaction.ObserveRows(statement.Mutation.Table, &p.context.Environment)
+		p.execution.Events = p.transaction.GetEventSource(statement.Mutation.Table)
+		p.execution.Events.MayUseEscrow = statement.Mutation.Escrow != nil && !p.transaction.HasSchemaChanges()
 	}
 	for ; ; hasRows = true {
 		row, err := query.Next(p.getContext())
@@ -230,7 +232,7 @@ func (p *portal) applyRow(row []types.Datum) (isAffected bool, err error) {
 
 // endWrites makes a statement's writes visible to the next one. The last statement leaves that to the commit.
 func (p *portal) endWrites(isLast bool) error {
-	if isLast && !p.transaction.HasPendingKeyChecks() {
+	if isLast && !p.transaction.HasPendingKeyChecks() && !p.transaction.HasSchemaChanges() {
 		return nil
 	}
 	return p.transaction.ConvertWriteError(p.transaction.EndWrites(p.getContext()))

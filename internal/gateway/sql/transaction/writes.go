@@ -23,6 +23,7 @@ type writeSet struct {
 	// tables has each version of a table that a statement has used.
 	tables              []*catalog.Table
 	sizeBytes, rowCount int
+	published           publishedWrites
 }
 
 func (s *writeSet) hasTable(tableID uint32) bool {
@@ -188,6 +189,9 @@ func (t *Transaction) CommitChanges(ctx context.Context) error {
 	}
 	if t.schemaChanges != nil {
 		if err := t.schemaChanges.PrepareCommit(ctx); err != nil {
+			return err
+		}
+		if err := t.writeTableEvents(ctx); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,100 @@
+package publisher_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
+	"ordex.invalid/ordex.git/internal/tools/admin"
+	"ordex.invalid/ordex.git/internal/tools/cluster"
+)
+
+// startAtVersion4 runs this build on the data of release 0.4.
+func startAtVersion4(t *testing.T) *cluster.Cluster {
+	options := cluster.Options{Binary: clustertest.BuildRelease(t, clustertest.Version4Commit), DataDirectory: t.TempDir(), MetaCount: 1, GatewayCount: 2}
+	clustertest.Start(t, options).Stop()
+	options.Binary = ""
+	return clustertest.Start(t, options)
+}
+
+func TestSubscriberAppliesRandomTransactionsAtVersion4(t *testing.T) {
+	t.Parallel()
+	testRandomTransactions(t, startAtVersion4(t))
+}
+
+func TestNetEffectsOfVersion4OutlastUpgrade(t *testing.T) {
+	t.Parallel()
+	started := startAtVersion4(t)
+	client, writer := sqltest.Connect(t, started.DSNs[0]), sqltest.Connect(t, started.DSNs[0])
+	client.MustRun(`CREATE TABLE parts (id int PRIMARY KEY, item_id int); CREATE TABLE items (id int PRIMARY KEY, code int UNIQUE, body text);
+		ALTER TABLE parts ADD FOREIGN KEY (item_id) REFERENCES items; CREATE PUBLICATION shop FOR ALL TABLES`)
+	client.MustRun("SELECT pg_create_logical_replication_slot('main', 'pgoutput')")
+	tests := [][2]string{
+		{"INSERT INTO items VALUES (1, 1), (2, 2), (3, 3); INSERT INTO parts VALUES (10, 3)", "I1 I2 I3 I10"},
+		{"INSERT INTO items VALUES (4), (5); UPDATE items SET body = 'x' WHERE id > 2; DELETE FROM items WHERE id = 5", "U3 I4"},
+		{"UPDATE items SET code = 9 WHERE id = 2; UPDATE items SET code = 2 WHERE id = 1", "U2 U1"},
+		{"UPDATE items SET code = NULL WHERE id = 1; UPDATE items SET code = 2 WHERE id = 2; UPDATE items SET code = 9 WHERE id = 1", "D1 D2 I1 I2"},
+		{"UPDATE items SET id = 0 WHERE id = 4", "D4 I0"},
+		{"DELETE FROM parts; DELETE FROM items WHERE id = 3", "D10 D3"},
+	}
+	for _, test := range tests {
+		client.MustRun(test[0])
+	}
+	writer.MustRun("BEGIN; INSERT INTO parts VALUES (12)")
+	operator, err := admin.Open(started.ClientConfig)
+	require.NoError(t, err)
+	defer operator.Close()
+	require.Eventually(t, func() bool {
+		_, err := operator.UpgradeCluster(t.Context())
+		return err == nil && client.Run("DELETE FROM items WHERE id = 0; ALTER TABLE items REPLICA IDENTITY FULL") == "DELETE 1\nALTER TABLE"
+	}, sqltest.Timeout, 100*time.Millisecond)
+	writer.MustRun("INSERT INTO parts VALUES (11); COMMIT")
+	c := connectConsumer(t, started.DSNs[0])
+	require.NoError(t, c.startReplication("main", 0))
+	for _, test := range tests {
+		c.expectTransaction(test[1])
+	}
+	c.expectTransaction("D0")
+	c.expectTransaction("I11 I12")
+}
+
+func TestWritesWithSchemaChangeArriveOrAreRefusedAtVersion4(t *testing.T) {
+	t.Parallel()
+	started := startAtVersion4(t)
+	s := startSubscriber(t, started.DSNs[0], `CREATE TABLE parents (id int PRIMARY KEY, code int NOT NULL UNIQUE, amount int);
+		CREATE TABLE children (id int PRIMARY KEY, parent_id int REFERENCES parents, previous_id int REFERENCES children, amount int)`)
+	s.publisher.MustRun("INSERT INTO parents SELECT n, n, n FROM generate_series(1, 9) n; INSERT INTO children VALUES (1, 1, 1, 1)")
+	s.createSubscription(started.DSNs, "binary = false")
+	const rewriteChildren = "ALTER TABLE children ALTER amount TYPE numeric; UPDATE children SET amount = 2"
+	const useCode = "ALTER TABLE parents REPLICA IDENTITY USING INDEX parents_code_key"
+	for _, step := range []struct {
+		statements string
+		isRefused  bool
+	}{
+		{"ALTER TABLE parents ALTER amount TYPE numeric; UPDATE parents SET amount = 0", true},
+		{"DELETE FROM parents WHERE id = 2; " + useCode, true},
+		{"DELETE FROM parents WHERE id = 2; ALTER TABLE parents REPLICA IDENTITY FULL", true},
+		{"SAVEPOINT s; DELETE FROM parents WHERE id = 2; " + useCode + "; ROLLBACK TO s; " + useCode + "; DELETE FROM parents WHERE id = 3", false},
+		{"DELETE FROM parents WHERE id = 2; ALTER TABLE parents DROP CONSTRAINT parents_code_key", true},
+		{"ALTER TABLE parents REPLICA IDENTITY DEFAULT; DELETE FROM parents WHERE id = 2; " + useCode, true},
+		{"DELETE FROM parents WHERE id = 4; ALTER TABLE parents ALTER amount SET NOT NULL; " + useCode, false},
+		{"CREATE PUBLICATION partial FOR TABLE children WITH (publish = 'insert, update, delete')", false},
+		{rewriteChildren, true},
+		{"DROP PUBLICATION partial; CREATE PUBLICATION filtered FOR TABLE children WHERE (id > 0)", false},
+		{rewriteChildren, true},
+		{"DROP PUBLICATION filtered", false},
+		{rewriteChildren, false},
+	} {
+		if !step.isRefused && strings.Contains(step.statements, useCode) {
+			s.subscriber.MustRun(useCode)
+		}
+		s.publisher.MustRun("BEGIN; " + step.statements)
+		require.Equal(t, map[bool]string{false: "COMMIT", true: "ERROR 0A000"}[step.isRefused], s.publisher.Run("COMMIT"), step.statements)
+	}
+	s.publisher.Expect("SELECT count(*) FROM parents", "7")
+	s.waitUntilEqual("parents", "children")
+}

@@ -1,0 +1,86 @@
+package transaction
+
+import (
+	"context"
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
+	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
+)
+
+// publishedWrites has what the events of a transaction refer to, and the events that only its commit writes.
+type publishedWrites struct {
+	// definitions has each published table as the statements have found it.
+	definitions []catalog.PublishedDefinition
+	truncations []mutation.Event
+}
+
+func (w *publishedWrites) addDefinition(definition catalog.PublishedDefinition) (index uint64) {
+	for index, known := range slices.Backward(w.definitions) {
+		if known.Equal(definition) {
+			return uint64(index)
+		}
+	}
+	w.definitions = append(w.definitions, definition)
+	return uint64(len(w.definitions) - 1)
+}
+
+// GetEventSource precedes a statement's writes of table.
+func (t *Transaction) GetEventSource(table *catalog.Table) mutation.EventSource {
+	definition := t.schema.GetPublishedDefinition(table)
+	if !definition.IsPublished() || !t.GetWrites().AcceptsEvents() {
+		return mutation.EventSource{}
+	}
+	return mutation.EventSource{IsPublished: true, DefinitionIndex: t.effects.written.published.addDefinition(definition)}
+}
+
+func (w *publishedWrites) addTruncation(truncation ddl.Truncation) {
+	number := mutation.NewEventNumber()
+	for _, definition := range truncation.Definitions {
+		w.truncations = append(w.truncations, mutation.Event{
+			Number: number, Kind: mutation.EventTruncate, DefinitionIndex: w.addDefinition(definition), Value: []byte{truncation.Options},
+		})
+	}
+}
+
+// writeTableEvents precedes the commit of schema changes, whose catalog may not describe the transaction's earlier writes.
+func (t *Transaction) writeTableEvents(ctx context.Context) error {
+	published := t.effects.written.published
+	// A commit without any event is decoded from its index entries, although their table may have joined a publication after them.
+	if index := slices.IndexFunc(t.effects.written.tables, t.isPublishedAtCommit); len(published.definitions) == 0 && index >= 0 {
+		published.definitions = []catalog.PublishedDefinition{{Table: t.effects.written.tables[index]}}
+	}
+	if len(published.definitions) == 0 || !t.GetWrites().AcceptsEvents() {
+		return nil
+	}
+	if _, err := t.GetCatalog(ctx); err != nil {
+		return err
+	}
+	t.BeginWrites(kv.Statement{IsPlainInsert: true})
+	writer := mutation.Writer{Sink: t.writes}
+	for _, event := range published.truncations {
+		writer.WriteTableEvent(published.definitions[event.DefinitionIndex].Table, event)
+	}
+	for index, definition := range published.definitions {
+		encoded, err := definition.Encode()
+		if err != nil {
+			return err
+		}
+		writer.WriteTableEvent(definition.Table, mutation.Event{Number: mutation.NewEventNumber(), Kind: mutation.EventDefinition, DefinitionIndex: uint64(index), Value: encoded})
+		if err := t.writes.FlushIfFull(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *Transaction) isPublishedAtCommit(written *catalog.Table) bool {
+	schema := t.schemaChanges.GetCatalog()
+	table, exists := schema.GetEntry(written.ID).(*catalog.Table)
+	return exists && schema.GetPublishedDefinition(table).IsPublished()
+}
+
+// HasSchemaChanges reports whether a schema statement has run. The commit may then write events, so the last statement must end before it.
+func (t *Transaction) HasSchemaChanges() bool { return t.schemaChanges != nil }
