@@ -136,9 +136,21 @@ func (o *optimizer) rewriteRelation(query *logical.Query, index int) bool {
 			relation.Join = plan.First
 		}
 	case relation.Join == plan.First:
-		return convertToSemiJoin(query, relation)
+		return !guardsVolatileRelation(query, relation) && convertToSemiJoin(query, relation)
 	}
 	return false
+}
+
+// guardsVolatileRelation reports whether test reads nothing of query, which joins a volatile relation. As in PostgreSQL, such
+// a test precedes all joins, so that the relation has no side effects if it fails.
+func guardsVolatileRelation(query *logical.Query, test *logical.Relation) bool {
+	if !slices.ContainsFunc(query.Relations, func(r *logical.Relation) bool { return !isExpressionSubquery(r) && r.IsVolatile() }) {
+		return false
+	}
+	var written logical.SlotSet
+	query.CollectSlots(new(logical.SlotSet), &written)
+	inputs, _ := test.GetSlots()
+	return !inputs.Intersects(written)
 }
 
 // canFlatten keeps the ORDER BY of child in effect unless parent replaces that order, because
