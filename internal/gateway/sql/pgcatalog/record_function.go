@@ -19,11 +19,19 @@ type RecordFunction struct {
 	visitRows func(objects *Objects, ctx *expr.Context, arguments []types.Datum, visit func(fields ...types.Datum) error) error
 }
 
+// partitionTreeFunction has no rows, since no table is partitioned.
+var partitionTreeFunction = &RecordFunction{
+	Columns: parseColumns("relid oid, parentrelid oid, isleaf bool, level int4"), parameters: []types.Type{types.RegClass.GetType()}, requiredCount: 1,
+	visitRows: func(*Objects, *expr.Context, []types.Datum, func(...types.Datum) error) error { return nil },
+}
+
 // FindRecordFunction returns the function with the name, or nil.
 func FindRecordFunction(name string) *RecordFunction {
 	switch name {
 	case "pg_get_publication_tables":
 		return publicationTablesFunction
+	case "pg_partition_tree":
+		return partitionTreeFunction
 	case "pg_create_logical_replication_slot":
 		return createSlotFunction
 	case "pg_replication_slot_advance":

@@ -107,6 +107,7 @@ var relations = map[string]*Relation{
 	"pg_rewrite": newConstantRelation("oid oid, rulename text, ev_class oid, ev_type text, ev_enabled text, is_instead bool"),
 	"pg_statistic_ext": newConstantRelation(
 		"oid oid, stxrelid oid, stxname text, stxnamespace oid, stxowner oid, stxkeys int2[], stxstattarget int2, stxkind text[]"),
+	"pg_subscription_rel": newConstantRelation("srsubid oid, srrelid oid, srsubstate text, srsublsn pg_lsn"),
 	"pg_trigger": newConstantRelation(`oid oid, tgrelid oid, tgparentid oid, tgname text, tgfoid oid, tgtype int2, tgenabled text, tgisinternal bool,
 		tgconstrrelid oid, tgconstraint oid, tgdeferrable bool, tginitdeferred bool`),
 }

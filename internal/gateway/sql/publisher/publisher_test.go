@@ -72,7 +72,7 @@ func testRandomTransactions(t *testing.T, started *cluster.Cluster) {
 		ALTER TABLE by_row REPLICA IDENTITY FULL; CREATE INDEX ON by_row USING gin (to_tsvector('simple', body))`)
 	tableNames := []string{"by_key", "by_numeric", "by_index", "by_row"}
 	s.publisher.MustRun("INSERT INTO by_key VALUES (100, 100, 'copied')")
-	s.createSubscription(started.DSNs, "binary = true")
+	s.createSubscription(started.DSNs, "binary = true, origin = none")
 	templates := []string{
 		"INSERT INTO $T VALUES ($A, $B, 'new') ON CONFLICT DO NOTHING", "INSERT INTO $T VALUES ($A, $B) ON CONFLICT (id) DO UPDATE SET body = 'upserted'",
 		"DELETE FROM $T WHERE id = $A", "UPDATE $T SET body = '$B' WHERE id <= $A", "UPDATE $T SET code = $B WHERE id = $A", "UPDATE $T SET id = $B WHERE id = $A",
