@@ -27,6 +27,8 @@ const (
 	maxConcurrentCallCount     = 64
 	// A replica that has not answered after firstCallTimeout may be paused, so another is asked. Each later call waits twice as long.
 	firstCallTimeout = time.Second
+	// resolutionTimeout bounds the wait for replicas that keep their connections, but have not resolved a large commit.
+	resolutionTimeout = 10 * time.Minute
 )
 
 // GetReadBufferBytes returns the memory that ReadChanges needs for interval.
@@ -90,7 +92,8 @@ func (r *groupReader) advance(ctx context.Context) (err error) {
 }
 
 func (r *groupReader) readPage(ctx context.Context) error {
-	backoff, deadline := wait.NewBackoff(5*time.Millisecond, time.Second), time.Now().Add(r.cluster.UnavailableTimeout)
+	backoff, startTime := wait.NewBackoff(5*time.Millisecond, time.Second), time.Now()
+	var failures callFailures
 	view, timeout := r.cluster.Mirror.GetLatestView(), firstCallTimeout
 	for isFirst := true; ; isFirst = false {
 		var err error
@@ -103,7 +106,8 @@ func (r *groupReader) readPage(ctx context.Context) error {
 		if _, isFinal := errors.AsType[*sqlerror.Error](err); isFinal || err == nil {
 			return err
 		}
-		if time.Now().After(deadline) {
+		failures = append(failures, err)
+		if failures.isUnavailable(len(view.Topology.ListCandidateStores(r.groupID)), time.Since(startTime), r.cluster.UnavailableTimeout) {
 			return route.NewUnavailableError(r.groupID, "replica").WithDetail("The last read of its change log failed with: " + err.Error() + ".")
 		}
 		if errors.Is(err, context.DeadlineExceeded) {
@@ -114,6 +118,21 @@ func (r *groupReader) readPage(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// callFailures has the errors of the calls for one page, which go to each replica in turn.
+type callFailures []error
+
+// isUnavailable takes a replica whose call has timed out as alive, since the transport ends the connection of a silent store.
+// While most replicas are alive, the group can resolve its commits.
+func (f callFailures) isUnavailable(replicaCount int, waitTime, unavailableTimeout time.Duration) bool {
+	deadCount := 0
+	for _, err := range f[max(len(f)-replicaCount, 0):] {
+		if !errors.Is(err, context.DeadlineExceeded) {
+			deadCount++
+		}
+	}
+	return waitTime > unavailableTimeout && (2*deadCount >= replicaCount || waitTime > resolutionTimeout)
 }
 
 func (r *groupReader) callReplica(ctx context.Context, view *feed.View, timeout time.Duration) error {
