@@ -74,7 +74,7 @@ type decoder struct {
 	recordCount    int
 }
 
-// openDecoder claims a slot, and returns a decoder of the commits that end after both its cursor and startLSN. The caller must close it.
+// openDecoder claims a slot, and returns a decoder of the commits that end after startLSN, its cursor and the statement's earlier reads. The caller must close it.
 func (s *Slots) openDecoder(ctx context.Context, slotName string, startLSN uint64, options map[string]string, sink messageSink) (d *decoder, err error) {
 	d = &decoder{Slots: s, ctx: ctx, decodeCatalog: ddl.NewCatalogDecoder(), memory: memoryAccount{ctx: ctx, pool: s.Pool}}
 	if d.slot, err = s.claimSlot(ctx, slotName); err != nil {
@@ -83,7 +83,7 @@ func (s *Slots) openDecoder(ctx context.Context, slotName string, startLSN uint6
 	if d.options, err = parseOutputOptions(options); err != nil {
 		return nil, err
 	}
-	startTimestamp := max(changelog.ConvertToTimestamp(startLSN), d.slot.cursor.Load())
+	startTimestamp := max(changelog.ConvertToTimestamp(startLSN), d.slot.cursor.Load(), d.slot.finalCursor)
 	interval, err := d.slot.ReadInterval(ctx, startTimestamp)
 	if err != nil {
 		return nil, err
@@ -95,7 +95,7 @@ func (s *Slots) openDecoder(ctx context.Context, slotName string, startLSN uint6
 	if d.storedCatalog, err = d.slot.ReadCatalog(ctx, d.position); err != nil {
 		return nil, err
 	}
-	d.evaluation.Environment = s.host.NewEnvironment(0)
+	d.evaluation.Environment, d.evaluation.Interrupter = s.host.NewEnvironment(0), expr.NewInterrupter(ctx)
 	d.encoder = encoder{sink: sink, format: d.options.format, environment: &d.evaluation.Environment, descriptions: map[uint32]description{}}
 	d.definedRelations = map[uint64]*relation{}
 	d.changes = newCommitChanges(s.TempDirectory, &d.memory, d.reportProgress)
@@ -122,6 +122,9 @@ func (d *decoder) loadRelations() error {
 	}
 	d.missingNames = nil
 	for _, name := range d.options.publicationNames {
+		if err := context.Cause(d.ctx); err != nil {
+			return err
+		}
 		if schema.ResolveObject(catalog.KindPublication, "", name) == nil {
 			d.missingNames = append(d.missingNames, name)
 		}
@@ -148,7 +151,8 @@ func (d *decoder) decodeInterval() (err error) {
 
 func (d *decoder) addRecord(record storepb.ChangeRecord) error {
 	err := d.advanceTo(record.Timestamp)
-	for ; len(d.missingNames) > 0; d.missingNames = d.missingNames[1:] {
+	for ; len(d.missingNames) > 0 && err == nil; d.missingNames = d.missingNames[1:] {
+		err = d.reportProgress()
 		d.host.SendWarning(sqlerror.Newf(pgerrcode.ObjectNotInPrerequisiteState, `skipped loading publication "%s"`, d.missingNames[0]).
 			WithDetail("The publication does not exist at this position of the change log."))
 	}

@@ -137,6 +137,31 @@ func (s *Slots) EndStatement(ctx context.Context, statementError error) error {
 	return err
 }
 
+// Advances has the final cursor of each slot, by name.
+type Advances map[string]uint64
+
+// SaveAdvances precedes the first attempt of a statement. s may be nil.
+func (s *Slots) SaveAdvances() Advances {
+	if s == nil {
+		return nil
+	}
+	saved := Advances{}
+	for name, slot := range s.byName {
+		saved[name] = slot.finalCursor
+	}
+	return saved
+}
+
+// RestoreAdvances makes the next attempt of a statement read the changes of the previous one again. s may be nil.
+func (s *Slots) RestoreAdvances(saved Advances) {
+	if s == nil {
+		return
+	}
+	for name, slot := range s.byName {
+		slot.finalCursor = saved[name]
+	}
+}
+
 // Close drops the temporary slots.
 func (s *Slots) Close() {
 	for name, slot := range s.byName {

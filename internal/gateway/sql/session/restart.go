@@ -46,6 +46,7 @@ func (p *portal) start(isLast bool) error {
 		p.transaction.SettleAdvisoryCounts()
 	}
 	isFirst, initialSettings := !p.isInternal && !p.transaction.IsSnapshotUsed(), p.settings.GetSavepoint()
+	initialAdvances := p.slots.SaveAdvances()
 	for kind, attemptCount := restartNone, 1; ; {
 		p.result = result{rowCount: NoRowCount}
 		err := p.prepareAttempt(kind, attemptCount)
@@ -60,6 +61,7 @@ func (p *portal) start(isLast bool) error {
 			attemptCount++
 		}
 		p.releaseResult()
+		p.slots.RestoreAdvances(initialAdvances)
 		// The attempt may have called set_config.
 		p.settings.RollBackTo(initialSettings)
 		p.context.Environment = p.settings.Current.NewEnvironment(p.context.TransactionTime)
