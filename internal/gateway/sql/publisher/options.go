@@ -13,7 +13,10 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
-const maxProtocolVersion = 4
+const (
+	maxProtocolVersion       = 4
+	maxPublicationNamesBytes = 1 << 20
+)
 
 // outputOptions are the options of pgoutput that have an effect.
 type outputOptions struct {
@@ -34,6 +37,9 @@ func parseOutputOptions(options map[string]string) (result outputOptions, err er
 				return result, sqlerror.Newf(pgerrcode.FeatureNotSupported, "proto_version is %d, expected 1 to %d", number, maxProtocolVersion)
 			}
 		case "publication_names":
+			if len(text) > maxPublicationNamesBytes {
+				return result, sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "publication_names has %d bytes, but can have at most %d", len(text), maxPublicationNamesBytes)
+			}
 			names, _ := catalog.SplitIdentifiers(text, ',')
 			slices.Sort(names)
 			result.publicationNames = slices.Compact(names)

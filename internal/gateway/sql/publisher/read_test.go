@@ -40,7 +40,7 @@ func TestTimeoutEndsRowFilter(t *testing.T) {
 	client.MustRun("SELECT pg_drop_replication_slot('main')")
 }
 
-func TestRepeatedPublicationNameGivesOneWarning(t *testing.T) {
+func TestLongListOfPublicationNames(t *testing.T) {
 	t.Parallel()
 	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
 	client.MustRun("CREATE TABLE items (id int PRIMARY KEY)")
@@ -49,4 +49,5 @@ func TestRepeatedPublicationNameGivesOneWarning(t *testing.T) {
 	// One name gives one warning, however often it is listed.
 	require.Equal(t, "WARNING 55000\n0\nstatus I", client.DescribeOutcome(`SELECT count(*) FROM
 		pg_logical_slot_peek_binary_changes('main', NULL, NULL, 'proto_version', '1', 'publication_names', repeat('missing,', 10000))`))
+	client.Expect("SELECT FROM pg_logical_slot_peek_binary_changes('main', NULL, NULL, 'proto_version', '1', 'publication_names', repeat('a,', 600000))", "ERROR 54000")
 }
