@@ -122,6 +122,31 @@ func (t *Transaction) nameSequences(previous, next *catalog.Table) {
 	}
 }
 
+// grantNewSequences gives default privileges to the sequences that the statement has added to columns since previous. A dump states
+// all privileges of those.
+func (s *statement) grantNewSequences(previous *catalog.Catalog) {
+	for tableID, change := range s.changes {
+		before, _ := previous.GetEntry(tableID).(*catalog.Table)
+		if change.committed != nil && (before == nil || before.Version != change.committed.Version) {
+			// A lock has brought a later catalog.
+			before = change.committed
+		}
+		if change.working == nil || change.working == before || s.isInDumpMode() {
+			continue
+		}
+		for _, sequence := range change.working.ListSequenceObjects() {
+			position := sequence.Dependencies[0].Columns[0]
+			if before != nil && position < len(before.Columns) && before.Columns[position].HasVisibleSequence() {
+				continue
+			}
+			next := sequence.Clone()
+			if s.getRoles().ApplyDefaultGrants(catalog.KindSequence, &next.Properties); len(next.Grants) > 0 {
+				s.replaceObject(sequence, next)
+			}
+		}
+	}
+}
+
 // renameAmbiguousSequences gives a free name to each sequence in a table whose name is too long or is that of another relation.
 // Tables from before sequences had names can derive such a name. It also returns the IDs of the tables that it has replaced.
 func renameAmbiguousSequences(schema *catalog.Catalog) (_ *catalog.Catalog, tableIDs []uint32) {

@@ -149,6 +149,7 @@ func (t *Transaction) executeOnce(ctx context.Context, node *pg.Node, evaluation
 	if err := s.executeNode(node); err != nil {
 		return err
 	}
+	s.grantNewSequences(previous)
 	if err := cmp.Or(s.checkVersion3Entries(previous), s.storeRenamedLiterals(node, previous)); err != nil {
 		return err
 	}

@@ -18,15 +18,20 @@ func (s Statement) AssignOwnership(kind catalog.Kind, properties *catalog.Proper
 	if !kind.IsInSchema() {
 		return s.checkDatabaseCreate(s.host.GetPrincipal())
 	}
+	s.ApplyDefaultGrants(kind, properties)
+	return principal.CheckAny(s.host.GetCatalog().FindObject(catalog.KindSchema, properties.GetSchemaName()), catalog.Create)
+}
+
+// ApplyDefaultGrants adds the default privileges of the owner of a new entry, which is in a schema.
+func (s Statement) ApplyDefaultGrants(kind catalog.Kind, properties *catalog.Properties) {
 	schema := s.host.GetCatalog().FindObject(catalog.KindSchema, properties.GetSchemaName())
-	for _, defaults := range s.host.GetCatalog().GetObject(principal.ID).Role.DefaultGrants {
+	for _, defaults := range s.host.GetCatalog().GetObject(properties.GetOwnerID()).Role.DefaultGrants {
 		for _, grant := range defaults.Grants {
 			if defaults.Kind == getPrivilegeKind(kind) && (defaults.SchemaID == 0 || defaults.SchemaID == schema.ID) {
 				properties.Grants = catalog.ChangeGrants(properties.Grants, grant, false)
 			}
 		}
 	}
-	return principal.CheckAny(schema, catalog.Create)
 }
 
 // checkDatabaseCreate requires the privilege CREATE on the database.
