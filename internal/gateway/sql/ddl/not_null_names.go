@@ -28,7 +28,10 @@ func (s *statement) nameNotNulls(previous, next *catalog.Table) (hasChanged bool
 		if !column.NotNull || column.Hidden || !isNew && !isShadowed {
 			continue
 		}
-		if takenNames == nil {
+		if takenNames == nil && s.isInDumpMode() {
+			// A dump omits a name that has the default form, even if another table has it too.
+			takenNames = catalog.New(0, nil).CollectConstraintNames(next)
+		} else if takenNames == nil {
 			takenNames = s.schema.CollectConstraintNames(next)
 		}
 		column.NotNullName = ChooseName([]string{next.Name, column.Name}, catalog.NotNullSuffix, func(name string) bool { return takenNames[name] || next.HasConstraintName(name) })
