@@ -67,7 +67,7 @@ func (d Definer) bind(b *binder, node *pg.Node, bindRoot func(root *pg.Node) err
 // DefineView binds the query of a new view, whose first columns get columnNames.
 func (d Definer) DefineView(schema *catalog.Catalog, query *pg.Node, columnNames []string) (*catalog.View, []catalog.Dependency, error) {
 	b, view := newBinder(schema, Options{Memory: d.Context.Memory}), &catalog.View{SearchPath: schema.SearchPath}
-	b.stored = &storedText{isBeingDefined: true}
+	b.stored = &storedText{isBeingDefined: true, isNewView: d.Origin == OriginUser}
 	var bound *boundSelect
 	query, err := d.bind(b, query, func(root *pg.Node) (err error) {
 		bound, err = b.bindResolvedSelect(newScope(nil), root.GetSelectStmt())

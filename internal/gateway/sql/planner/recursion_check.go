@@ -8,9 +8,9 @@ import (
 )
 
 // checkRecursiveReference refuses a reference to the working table where the absence of a row matters, since that table has
-// only the rows of the previous iteration. A stored view that has one keeps its meaning.
+// only the rows of the previous iteration. A view that has one keeps its meaning, also through a dump.
 func (b *binder) checkRecursiveReference(common *commonTable, reference *pg.RangeVar) error {
-	if common.workingTable == nil || b.stored != nil && !b.stored.isBeingDefined {
+	if common.workingTable == nil || b.stored != nil && !b.stored.isNewView {
 		return nil
 	}
 	finder := referenceFinder{reference: reference}

@@ -22,6 +22,8 @@ type storedText struct {
 	dependencies []catalog.Dependency
 	// isBeingDefined makes the binder resolve names in the search path, and add to dependencies.
 	isBeingDefined bool
+	// isNewView marks a view that a user defines. Any other may have what only an earlier release accepted.
+	isNewView bool
 	// sessionCatalog is set inside a view, and has the search path of its reader.
 	sessionCatalog *catalog.Catalog
 	// owner is set inside a view, unless isInspected.
