@@ -88,3 +88,10 @@ func TestSettingsOfServerAreReported(t *testing.T) {
 	assert.ElementsMatch(t, []string{"note: setting TimeZone", "note: setting search_path"},
 		slices.DeleteFunc(findings, func(finding string) bool { return !strings.Contains(finding, "setting") }))
 }
+
+func TestChecksWithSideEffectsAreNotEvaluated(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE notes (id int CHECK (set_config('search_path', 'public', false) <> '')); INSERT INTO notes VALUES (1), (2)`)
+	f.startFollowing()
+	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+	f.target.Expect("SELECT convalidated FROM pg_constraint WHERE contype = 'c'", "f")
+}

@@ -29,10 +29,12 @@ WITH schemas AS (
 		LEFT JOIN pg_attribute ON attrelid = indrelid AND attnum = number ORDER BY position) AS column_names
 	FROM pg_index WHERE indisvalid
 ), late_checks AS (
-	SELECT format('%I ON %s', conname, r.name) AS name, CASE WHEN convalidated THEN format('ALTER TABLE %s VALIDATE CONSTRAINT %I', r.name, conname) END AS validation
-	FROM relations r JOIN pg_constraint ON conrelid = r.oid
-	WHERE contype = 'c' AND (NOT convalidated OR conbin::text ~ '[{](SQLVALUEFUNCTION|COERCEVIAIO) ' OR EXISTS (
-		SELECT FROM regexp_matches(conbin::text, ':(?:op)?funcid (\d+)', 'g') AS calls (ids) JOIN pg_proc p ON p.oid = ids[1]::oid WHERE provolatile <> 'i'))
+	-- The validation of a volatile CHECK would run its side effects as a superuser.
+	SELECT format('%I ON %s', conname, r.name) AS name,
+		CASE WHEN convalidated AND NOT 'v' = ANY (volatilities) THEN format('ALTER TABLE %s VALIDATE CONSTRAINT %I', r.name, conname) END AS validation
+	FROM relations r JOIN pg_constraint ON conrelid = r.oid, LATERAL (SELECT ARRAY(
+		SELECT provolatile::text FROM regexp_matches(conbin::text, ':(?:op)?funcid (\d+)', 'g') AS calls (ids) JOIN pg_proc p ON p.oid = ids[1]::oid)) AS functions (volatilities)
+	WHERE contype = 'c' AND (NOT convalidated OR conbin::text ~ '[{](SQLVALUEFUNCTION|COERCEVIAIO) ' OR 'i' <> ANY (volatilities))
 ), tables AS (
 	SELECT r.name, json_build_object(
 		'Name', r.name, 'SchemaName', nspname, 'RelationName', relname, 'Key', key.column_names,

@@ -32,7 +32,7 @@ type object struct {
 	DropStatement string
 	IsAfterRows   bool
 	// IsAtCutover is set for a CHECK that rows of the source may fail: one that is NOT VALID, or depends on the clock or the
-	// session. The latter is added as NOT VALID, and has a ValidationStatement.
+	// session. The latter is added as NOT VALID too, and has a ValidationStatement unless it is volatile.
 	IsAtCutover         bool   `json:",omitzero"`
 	ValidationStatement string `json:",omitzero"`
 	Table               *table

@@ -126,7 +126,7 @@ func (s *session) createObjects(ctx context.Context, isSelected func(*object) bo
 			continue
 		}
 		statement := o.AcceptedStatement
-		if o.ValidationStatement != "" {
+		if o.IsAtCutover && o.Kind == "constraint" && !strings.HasSuffix(statement, " NOT VALID") {
 			statement += " NOT VALID"
 		}
 		// A duplicate is from an interrupted attempt, but the cutover has a single transaction.
