@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
@@ -26,6 +27,11 @@ func (c *Client) AddContentionTo(reply *metapb.SessionsReply, isReset bool) {
 	reply.AddContention(slices.Collect(maps.Values(c.contention.table)))
 }
 
+// GetTotalRowWait returns how long the transaction has waited in the queues of leaders.
+func (t *Transaction) GetTotalRowWait() time.Duration {
+	return time.Duration(t.waiter.waitedNanoseconds.Load())
+}
+
 // recordWait counts the consecutive requests of a statement for one key as one wait.
 func (t *Transaction) recordWait(part *storepb.KeyWait) {
 	entry, waits := &metapb.KeyContention{Key: part.Key, TotalNanoseconds: part.Nanoseconds}, &t.waiter.statementWaits
@@ -33,6 +39,7 @@ func (t *Transaction) recordWait(part *storepb.KeyWait) {
 		waits.recordedKey, waits.recordedNanoseconds, entry.WaitCount = part.Key, 0, 1
 	}
 	waits.recordedNanoseconds += part.Nanoseconds
+	t.waiter.waitedNanoseconds.Add(part.Nanoseconds)
 	entry.MaxNanoseconds = waits.recordedNanoseconds
 	t.client.contention.mutex.Lock()
 	defer t.client.contention.mutex.Unlock()

@@ -34,8 +34,10 @@ type lockWaiter struct {
 	hasWaited bool
 	// isContended reports that other transactions are likely to wait for it.
 	isContended atomic.Bool
-	released    []*metapb.SequenceRange
-	turn        queueTurn
+	// waitedNanoseconds is the sum of the waits that leaders have reported.
+	waitedNanoseconds atomic.Int64
+	released          []*metapb.SequenceRange
+	turn              queueTurn
 	statementWaits
 }
 

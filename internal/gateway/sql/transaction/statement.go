@@ -39,7 +39,7 @@ type statementStart struct {
 	// The other fields accumulate over the statement's attempts. lockedTableIDs has the tables that it uses with ChangesRows.
 	lockedTableIDs              []uint32
 	conflictCount, starvedCount int
-	firstConflictTime           time.Time
+	firstConflictTime           time.Duration
 }
 
 // BeginStatement precedes the first attempt of a statement.

@@ -7,6 +7,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/monotonic"
 	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
@@ -70,10 +71,12 @@ func (t *Transaction) pauseUpdatesIfStarved(ctx context.Context) error {
 	if !t.writes.HasConflict() {
 		return nil
 	}
+	// A statement that takes its turns behind others is not starved, so this clock stops during those waits. Cluster version 3 does not measure them.
+	runningTime := monotonic.Now() - t.writes.GetTotalRowWait()
 	if s.conflictCount++; s.conflictCount == 1 {
-		s.firstConflictTime = time.Now()
+		s.firstConflictTime = runningTime
 	}
-	isLong := s.conflictCount >= minStarvedConflictCount && time.Since(s.firstConflictTime) >= minStarvedTime
+	isLong := s.conflictCount >= minStarvedConflictCount && runningTime-s.firstConflictTime >= minStarvedTime && !t.isAtVersion3()
 	if !isLong && t.effects.written.rowCount-s.effects.written.rowCount < minBulkRowCount {
 		return nil
 	}

@@ -26,6 +26,7 @@ func TestUpdatePause(t *testing.T) {
 		"a bulk update ends although new rows keep changing":      testBulkUpdateEnds,
 		"NOWAIT and SKIP LOCKED pass":                             testPauseAdmitsNoWait,
 		"a small update that keeps restarting pauses all writers": testPauseOfAllWriters,
+		"waits for rows start none":                               testRowWaitsStartNoPause,
 		"a long lock wait suspends it":                            testLockWaitSuspendsPause,
 		"it is renewed after a suspension and for its lease":      testPauseIsRenewed,
 		"it ends before the result is sent":                       testPauseEndsBeforeResult,
@@ -147,6 +148,26 @@ func testPauseOfAllWriters(c clientPair) {
 	}
 	c.second.MustRun(fmt.Sprintf("SELECT pg_cancel_backend(%d)", c.first.PID()))
 	running.Wait()
+}
+
+func testRowWaitsStartNoPause(c clientPair) {
+	const holderCount = 5
+	c.first.MustRun("CREATE TABLE jobs (id int PRIMARY KEY, is_done bool); INSERT INTO jobs SELECT generate_series(0, 6), false")
+	var holders []*sqltest.Client
+	for id := 1; id <= holderCount; id++ {
+		holders = append(holders, c.connect())
+		holders[id-1].MustRun(fmt.Sprintf("BEGIN; UPDATE jobs SET is_done = true WHERE id = %d", id))
+	}
+	c.expectAfterWait(c.first, "SELECT id FROM jobs WHERE id > 0 AND NOT is_done ORDER BY id LIMIT 1 FOR UPDATE", "6", func() {
+		for index, holder := range holders {
+			c.waitUntilBlocked(c.first, holder)
+			if index == 1 {
+				time.Sleep(1100 * time.Millisecond)
+			}
+			c.second.Expect("SET lock_timeout = '50ms'; UPDATE jobs SET is_done = false WHERE id = 0", "SET\nUPDATE 1")
+			holder.MustRun("COMMIT")
+		}
+	})
 }
 
 func testLockWaitSuspendsPause(c clientPair) {
