@@ -6,5 +6,7 @@
 - **Cause:** The statement locks its row as a write before it reads it, and the leader kept that lock after a wait, whatever the row was.
 - **Fix:** The leader turns it into a plain lock if the row does not qualify, and releases it if the row is gone. Taking a plain lock first
   would cost each deletion another round trip.
-- **Test:** `an insert does not wait for a statement ...` in `sql/transaction/testdata/locks.txt`.
+  A statement that restarts also releases the locks in memory of the keys that have been deleted since its snapshot.
+- **Test:** `an insert does not wait for a restarted statement ...` and
+  `an insert does not wait for a statement ...` in `sql/transaction/testdata/locks.txt`.
 - **Cost:** None.

@@ -267,6 +267,17 @@ func (a *acquisition) convertToLock(write storepb.Write) {
 	})
 }
 
+func (a *acquisition) markRowGone(key []byte) {
+	a.table.mutex.Lock()
+	defer a.table.mutex.Unlock()
+	if locked := a.table.keys[string(key)]; locked != nil {
+		for index := range locked.locks {
+			held := &locked.locks[index]
+			held.isRowGone = held.isRowGone || held.owner == a.owner && held.sequence == a.Sequence
+		}
+	}
+}
+
 // getRemainingWait starts the request's time limit at its first call.
 func (a *acquisition) getRemainingWait() time.Duration {
 	if a.deadline.IsZero() {
@@ -327,6 +338,10 @@ func (a *acquisition) lockInOrder(writes []storepb.Write) (*storepb.Outcome, err
 			return result.refusal, err
 		}
 		isConflict, err := a.checkVersion(write, result)
+		// A lock in mode KEY SHARE ends the restarts of ON CONFLICT DO NOTHING.
+		if isConflict && !result.state.IsLive && write.Kind != storepb.LockKeyShare {
+			a.markRowGone(write.Key)
+		}
 		switch isDuplicate := isInsert && result.exists(); {
 		case err != nil:
 			return nil, err

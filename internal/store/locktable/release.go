@@ -107,8 +107,8 @@ func (t *Table) Undo(request *storepb.UndoRequest, done func(result []byte, err 
 		if held.sequence <= request.AfterSequence || held.sequence > request.ThroughSequence {
 			return false
 		}
-		// A restarted statement may not write its new keys again.
-		isKept := request.KeepsLocks && held.kind != storepb.Insert
+		// A restarted statement may not write its new keys again, nor those that are gone. Their locks would block inserts.
+		isKept := request.KeepsLocks && held.kind != storepb.Insert && !held.isRowGone
 		held.kind = held.kind.GetLockMode().GetLockKind()
 		return !isKept
 	})

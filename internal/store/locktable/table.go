@@ -103,9 +103,11 @@ type lockedKey struct {
 }
 
 type lock struct {
-	owner    *owner
-	kind     storepb.WriteKind
-	sequence uint32
+	owner *owner
+	kind  storepb.WriteKind
+	// isRowGone reports that the key was deleted after the statement's snapshot. A restart does not keep the lock.
+	isRowGone bool
+	sequence  uint32
 	// number is that of the first grant that includes the lock, or 0 if an earlier table has issued that.
 	number uint64
 	// update is the reservation of an escrow lock, once that is granted.
