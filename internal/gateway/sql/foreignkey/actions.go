@@ -130,6 +130,11 @@ func (r *actionRun) runLevels() error {
 		return err
 	}
 	for isFirst := true; len(r.nextLevel) > 0; isFirst = false {
+		if !isFirst {
+			if earlyChecks, err = r.runEarlyChecks(earlyChecks, r.changes.actionRowCount); err != nil {
+				return err
+			}
+		}
 		level := slices.Clone(r.nextLevel)
 		r.nextLevel, r.nextRowCount = nil, 0
 		for startRow, rowCount := 0, maxBatchKeyCount; len(level) > 0; {

@@ -175,3 +175,13 @@ INSERT INTO checked_nodes VALUES (1), (2), (3);
 UPDATE checked_nodes n SET id = v.new_id, parent_id = v.parent_id FROM (VALUES (1, 11, NULL), (2, 2, 3), (3, 13, NULL)) v (id, new_id, parent_id) WHERE n.id = v.id;
 UPDATE checked_nodes n SET id = v.new_id, parent_id = v.parent_id FROM (VALUES (1, 11, NULL), (2, 2, 1), (3, 13, 3)) v (id, new_id, parent_id) WHERE n.id = v.id;
 SELECT * FROM checked_nodes ORDER BY id;
+-- It is checked before the actions of the next level.
+CREATE TABLE checked_shops (id int PRIMARY KEY);
+CREATE TABLE checked_orders (id int PRIMARY KEY, shop_id int REFERENCES checked_shops ON DELETE CASCADE);
+CREATE TABLE checked_items (order_id int REFERENCES checked_orders ON DELETE CASCADE);
+INSERT INTO checked_shops VALUES (1), (2);
+INSERT INTO checked_orders VALUES (1, 1), (2, 2);
+WITH removed AS (DELETE FROM checked_shops WHERE id = 1 RETURNING id) INSERT INTO checked_items SELECT id FROM removed;
+WITH late AS (DELETE FROM checked_shops WHERE id = 2), early AS (DELETE FROM checked_shops WHERE id = 1 RETURNING id) INSERT INTO checked_items SELECT id FROM early;
+WITH late AS (DELETE FROM checked_shops WHERE id = 2), early AS (DELETE FROM checked_shops WHERE id = 1 RETURNING id) INSERT INTO checked_items SELECT 2 FROM early;
+SELECT count(*) FROM checked_items;
