@@ -41,6 +41,7 @@ func (b *binder) bindInsert(node *pg.InsertStmt, statement *Statement) (*logical
 	if err := inserter.bindProposedRow(); err != nil {
 		return nil, err
 	}
+	statement.InsertsSortedRows = len(node.SelectStmt.GetSelectStmt().GetSortClause()) > 0
 	if node.OnConflictClause != nil {
 		return b.bindOnConflict(s, node, table, inserter.row, statement)
 	}

@@ -39,6 +39,8 @@ type Statement struct {
 	FixedLiterals map[int]bool
 	// Mutation is nil for a Select.
 	Mutation *Mutation
+	// InsertsSortedRows marks an Insert whose query has ORDER BY.
+	InsertsSortedRows bool
 	// Locks lists the tables of all locking clauses.
 	Locks []RowLock
 	// Parts is nil unless the WITH clause has writes. It is then in the order of execution, and includes the statement itself.

@@ -20,9 +20,10 @@ import (
 )
 
 func (p *portal) beginWrites(plan *cachedPlan) error {
-	command, hasLocks, hasInsert := "SELECT FOR UPDATE", false, false
+	command, hasLocks, isSorted := "SELECT FOR UPDATE", false, false
 	for part := range plan.ListParts {
-		hasInsert = hasInsert || part.Kind == planner.Insert
+		// Other inserts lock in the order of their keys, and so do not deadlock with each other.
+		isSorted = isSorted || part.InsertsSortedRows
 		if hasLocks = hasLocks || len(part.Locks) > 0; part.Mutation != nil {
 			command, _, _ = strings.Cut(queryCommands[part.Kind], " ")
 		}
@@ -30,7 +31,7 @@ func (p *portal) beginWrites(plan *cachedPlan) error {
 	if err := p.transaction.CheckWritable(command); err != nil && !p.isInternal {
 		return err
 	}
-	options := kv.Statement{IsRestartable: !p.isFinal, IsPlainInsert: isPlainInsert(plan), IsOrdered: hasLocks || hasInsert, SingleRowKind: plan.Compiled.singleRowKind}
+	options := kv.Statement{IsRestartable: !p.isFinal, IsPlainInsert: isPlainInsert(plan), IsOrdered: hasLocks || isSorted, SingleRowKind: plan.Compiled.singleRowKind}
 	if plan.Mutation != nil {
 		options.EscrowUpdate = plan.Mutation.Escrow.Evaluate(&p.context)
 	}

@@ -47,7 +47,7 @@ func TestWaitingStatementHoldsNoIndexEntryOrLaterRow(t *testing.T) {
 	defer operator.Close()
 	require.NoError(t, operator.Split(t.Context(), "jobs", 6, nil))
 	require.NoError(t, operator.Scatter(t.Context(), "jobs", nil))
-	const upsert = "INSERT INTO jobs SELECT generate_series(120, 1, -1) ON CONFLICT (id) DO UPDATE SET state = 'old'"
+	const upsert = "INSERT INTO jobs SELECT generate_series(1, 120) ORDER BY 1 DESC ON CONFLICT (id) DO UPDATE SET state = 'old'"
 	formatCopy := func(rowCount int) string {
 		lines := []string{"COPY jobs FROM STDIN"}
 		for id := 1; id <= rowCount; id++ {
@@ -75,6 +75,12 @@ func TestWaitingStatementHoldsNoIndexEntryOrLaterRow(t *testing.T) {
 			c.first.MustRun(test.later + "; COMMIT")
 		})
 	}
+	// Without ORDER BY, upserts share the order of the keys, and so do not deadlock with each other.
+	c.first.MustRun("BEGIN; SELECT FROM jobs WHERE id = 1 FOR UPDATE")
+	c.expectAfterWait(c.second, "INSERT INTO jobs VALUES (2), (1) ON CONFLICT (id) DO UPDATE SET state = 'old'", "INSERT 0 2", func() {
+		c.observer.Expect("SELECT id FROM jobs WHERE id = 2 FOR UPDATE NOWAIT", "2")
+		c.first.MustRun("ROLLBACK")
+	})
 	for _, rowCount := range []int{120, 17000} {
 		c.first.MustRun(fmt.Sprintf("DELETE FROM jobs; INSERT INTO jobs SELECT i, i, 'new' FROM generate_series(1, %d) i", rowCount))
 		c.first.MustRun("BEGIN; SELECT FROM jobs WHERE id = 1 FOR UPDATE")
