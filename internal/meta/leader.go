@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -54,6 +55,19 @@ func (s *server) lead(ctx context.Context) error {
 	if err := s.catchUpWithStores(ctx); err != nil {
 		return err
 	}
+	current, stopWatching := s.watchHistory(ctx)
+	defer stopWatching()
+	if current.Err() == nil {
+		s.runLeaderTasks(current, isFirstLeader)
+	}
+	if err := context.Cause(current); errors.Is(err, errDiscardedHistory) {
+		slog.Error("cannot lead meta", "error", err)
+		<-ctx.Done()
+	}
+	return nil
+}
+
+func (s *server) runLeaderTasks(ctx context.Context, isFirstLeader bool) {
 	now := time.Now()
 	stores := newStoreTracker(now)
 	cluster := ranges.Cluster{
@@ -95,7 +109,6 @@ func (s *server) lead(ctx context.Context) error {
 		repeatTask(ctx, "reopening recovered groups", metapb.HeartbeatInterval/2, func(ctx context.Context, _ time.Time) error { return ranges.ReopenGroups(ctx, cluster) })
 	})
 	tasks.Wait()
-	return nil
 }
 
 func (l *leader) buildHints() *metapb.LeaderHints {

@@ -97,7 +97,7 @@ func (s *storeSurvey) registerRunningStore(heartbeat *metapb.HeartbeatRequest) {
 }
 
 // inspectReplica returns nil if the call fails.
-func (s *storeSurvey) inspectReplica(ctx context.Context, address string, groupID uint32) *storepb.InspectReply {
+func (s *server) inspectReplica(ctx context.Context, address string, groupID uint32) *storepb.InspectReply {
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
 	reply := &storepb.InspectReply{}
@@ -134,27 +134,31 @@ func (s *storeSurvey) listReportingStoreIDs() []uint32 {
 	return slices.Sorted(maps.Keys(s.reports))
 }
 
-// listDroppedGroupIDs returns the groups that the stores know to have been dropped, as of a lost timestamp.
-func (s *storeSurvey) listDroppedGroupIDs(ctx context.Context, view *feed.View, storeIDs []uint32) []uint32 {
-	lists := make([][]uint32, len(storeIDs))
+// findDroppedGroups returns the newest list that one of storeIDs has saved, or an empty one if that is no newer than view.
+func (s *storeSurvey) findDroppedGroups(ctx context.Context, view *feed.View, storeIDs []uint32) *storepb.DroppedGroups {
+	lists := make([]*storepb.DroppedGroups, len(storeIDs))
 	var inspections sync.WaitGroup
 	for index, storeID := range storeIDs {
 		inspections.Go(func() {
-			if dropped := s.inspectReplica(ctx, view.Topology.GetStore(storeID).Address, 0).GetDroppedGroups(); dropped.GetTimestamp() > view.Timestamp {
-				lists[index] = dropped.GroupIds
-			}
+			lists[index] = s.inspectReplica(ctx, view.Topology.GetStore(storeID).Address, 0).GetDroppedGroups()
 		})
 	}
 	inspections.Wait()
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
+	newest := &storepb.DroppedGroups{Timestamp: view.Timestamp}
+	for _, list := range lists {
+		if list.GetTimestamp() > newest.Timestamp {
+			newest = list
+		}
+	}
+	return newest
 }
 
 // buildCommand closes every group, with a record that its replicas accept.
 func (s *storeSurvey) buildCommand(ctx context.Context) *metapb.BeginRecoveryCommand {
 	reportingIDs := s.listReportingStoreIDs()
 	view := s.machine.GetView()
-	droppedIDs := s.listDroppedGroupIDs(ctx, &view, reportingIDs)
-	command := &metapb.BeginRecoveryCommand{NewestTimestamp: view.Timestamp}
+	dropped := s.findDroppedGroups(ctx, &view, reportingIDs)
+	command := &metapb.BeginRecoveryCommand{NewestTimestamp: dropped.Timestamp}
 	var inspections errgroup.Group
 	inspections.SetLimit(concurrentInspectionCount)
 	for groupID, storeIDs := range s.listHolders(view.Topology) {
@@ -165,7 +169,7 @@ func (s *storeSurvey) buildCommand(ctx context.Context) *metapb.BeginRecoveryCom
 				// The loss of a group's entries needs its own confirmation.
 				found.Position = directory{s.server}.GetRequiredPosition(groupID)
 				applied = s.inspectReplica(ctx, found.Replicas[0].Node.Address, groupID)
-			} else if slices.Contains(droppedIDs, groupID) {
+			} else if slices.Contains(dropped.GroupIds, groupID) {
 				// It owned no key in the end, so it continues as an empty group, with the ranges that the search finds empty.
 				found.Position, storeIDs = replication.Position{}, nil
 			}
@@ -179,7 +183,7 @@ func (s *storeSurvey) buildCommand(ctx context.Context) *metapb.BeginRecoveryCom
 		})
 	}
 	_ = inspections.Wait() // None fails.
-	lastGroupID := slices.Max(append(droppedIDs, uint32(len(view.Topology.Groups))))
+	lastGroupID := slices.Max(append(dropped.GroupIds, uint32(len(view.Topology.Groups))))
 	for _, record := range command.Groups {
 		lastGroupID = max(lastGroupID, record.Id)
 	}

@@ -20,8 +20,8 @@ import (
 
 // Stores and gateways keep numbers from the entries that meta has lost, so meta skips more than it can have issued.
 const (
-	// lostTimestampCount follows the newest timestamp of any store.
-	lostTimestampCount = 1 << 28
+	// LostTimestampCount follows the newest timestamp of any store.
+	LostTimestampCount = 1 << 28
 	// lostIDCount is for moves and advisory owners.
 	lostIDCount = 1 << 28
 	// LostVersionCount is for versions, and for the IDs of gateways, of jobs and of the catalog, which are short.
@@ -89,7 +89,7 @@ func (s *state) skipLostEntries(request *metapb.BeginRecoveryCommand) {
 	if s.hasVersion(version.Correctness) && len(s.recovery.SearchedGroupIds) == 0 {
 		s.recovery.KnownTimestamp = s.view.Timestamp
 	}
-	s.view.Timestamp = max(s.view.Timestamp, request.NewestTimestamp) + lostTimestampCount
+	s.view.Timestamp = max(s.view.Timestamp, request.NewestTimestamp) + LostTimestampCount
 	s.log = feed.NewLog(s.view.Timestamp)
 	for _, name := range []string{metapb.GatewayIDCounter, metapb.CatalogIDCounter} {
 		s.counters[name] += LostVersionCount

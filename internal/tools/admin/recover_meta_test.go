@@ -3,16 +3,21 @@ package admin_test
 import (
 	"context"
 	"fmt"
+	"hash/crc32"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/tools/admin"
 	"ordex.invalid/ordex.git/internal/tools/cluster"
 )
@@ -242,12 +247,56 @@ func TestRecoveryFromBeforeAShrinkOpensTablesWithEmptyRanges(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, f.Decommission(t.Context(), storeIDs, nil))
 	f.waitUntil(func(status *admin.Status) bool { return status.GroupCount == 3 })
-	require.Eventually(t, func() bool {
-		paths, _ := filepath.Glob(filepath.Join(kept[0].DataDirectory, "dropped-groups-v1"))
-		return len(paths) > 0
-	}, testTimeout, 100*time.Millisecond)
+	for _, store := range removed {
+		<-store.Exited()
+	}
+	f.waitForDroppedGroups(kept, 3)
 	plan, _ := f.loseMetaQuorum()
 	f.runRecovery(plan)
 	assert.Equal(t, 1, f.countRowsOfOpenTables([]string{"orders"}))
 	assert.Equal(t, rowCount, f.queryInteger("SELECT count(note) FROM items"))
+}
+
+func TestOldMetaMembersServeNothingAfterARecovery(t *testing.T) {
+	f := newMetaLossFixture(t, 3, "--disable-balancer")
+	f.stopMetaSurvivor()
+	plan, lostPaths := f.loseMetaQuorum()
+	f.runRecovery(plan)
+	f.waitForDroppedGroups(f.cluster.Stores, 1)
+	for _, member := range f.cluster.Metas {
+		member.Kill()
+	}
+	// Four members can form an epoch without the records of their last processes.
+	oldMembers := f.cluster.Metas[1:]
+	for index, member := range oldMembers {
+		require.NoError(t, os.RemoveAll(member.DataDirectory))
+		require.NoError(t, os.Rename(lostPaths[index], member.DataDirectory))
+	}
+	f.start(oldMembers...)
+	require.Eventually(t, func() bool {
+		return slices.ContainsFunc(oldMembers, func(member *cluster.Process) bool {
+			output, _ := os.ReadFile(member.LogPath)
+			return strings.Contains(string(output), "has a state that 'ordex admin recover' has discarded")
+		})
+	}, testTimeout, 100*time.Millisecond)
+	restarted, err := admin.Open(f.cluster.ClientConfig)
+	require.NoError(t, err)
+	defer restarted.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err = restarted.GetLayout(ctx, "items")
+	require.Error(t, err)
+}
+
+// waitForDroppedGroups returns once each of stores has saved a list of groupCount dropped groups.
+func (f *fixture) waitForDroppedGroups(stores []*cluster.Process, groupCount int) {
+	for _, store := range stores {
+		require.EventuallyWithT(f.t, func(t *assert.CollectT) {
+			data, err := os.ReadFile(filepath.Join(store.DataDirectory, "dropped-groups-v1"))
+			require.NoError(t, err)
+			dropped := &storepb.DroppedGroups{}
+			require.NoError(t, proto.Unmarshal(data[:len(data)-crc32.Size], dropped))
+			require.Len(t, dropped.GroupIds, groupCount)
+		}, testTimeout, 100*time.Millisecond)
+	}
 }
