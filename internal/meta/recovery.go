@@ -126,5 +126,6 @@ func (s *server) checkStoreHistory(ctx context.Context, request *metapb.Register
 	if topology.GetStore(request.StoreId).GetDiskId() == request.DiskId || len(recovery.Survivors) > 0 && int(request.StoreId) == len(topology.Stores) {
 		return nil
 	}
-	return fmt.Errorf("store %d joined the cluster in a history that 'ordex admin recover' has discarded; start it on an empty data directory", request.StoreId)
+	return fmt.Errorf("store %d joined the cluster in a history that 'ordex admin recover' has discarded, so its data is not used; "+
+		"give it a new data directory to join as a new store", request.StoreId)
 }

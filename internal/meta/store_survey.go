@@ -28,7 +28,7 @@ const (
 	inspectionTimeout                    = 5 * time.Second
 	concurrentInspectionCount            = 32
 	// lostGroupIDCount exceeds the number of groups that only lost entries and silent stores know. A topology has a slot per ID.
-	lostGroupIDCount = 1 << 12
+	lostGroupIDCount = 1 << 10
 )
 
 // storeSurvey is the leader of a meta that is behind the stores. It learns the stores and groups from them, and serves nothing else.

@@ -275,7 +275,7 @@ func (b *Balancer) measureRanges(ctx context.Context, now time.Time, measurement
 		batches[key] = append(batches[key], m.target)
 	}
 	topology := b.cluster.Machine.GetView().Topology
-	groupsPerStore := max(len(topology.Groups)/max(len(topology.ListStores()), 1), 1)
+	groupsPerStore := max(len(topology.ListGroups())/max(len(topology.ListStores()), 1), 1)
 	var calls errgroup.Group
 	var mutex sync.Mutex
 	calls.SetLimit(maxConcurrentMeasurements)
