@@ -21,32 +21,39 @@ const droppedGroupsFile = "dropped-groups-v1"
 
 // recordDroppedGroups saves each change of the list in meta's replies, until ctx ends.
 func (s *server) recordDroppedGroups(ctx context.Context, replies <-chan *metapb.HeartbeatReply) {
-	path := filepath.Join(s.config.DataDirectory, droppedGroupsFile)
-	var savedIDs []uint32
+	saved := s.readDroppedGroups()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case reply := <-replies:
-			if len(reply.DroppedGroupIds) == 0 || slices.Equal(reply.DroppedGroupIds, savedIDs) {
-				continue
-			}
-			encoded, _ := proto.Marshal(&storepb.DroppedGroups{Timestamp: reply.Timestamp, GroupIds: reply.DroppedGroupIds}) // It fails only for a string.
-			encoded = binary.LittleEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
-			if err := filesync.ReplaceFile(s.config.getFileSystem(), path, path+".tmp", encoded); err != nil {
-				slog.Debug("saving the dropped groups failed", "error", err)
-			} else {
-				savedIDs = reply.DroppedGroupIds
-			}
+			saved = s.saveDroppedGroups(saved, reply)
 		}
 	}
 }
 
-// readDroppedGroups returns nil if the file is absent or damaged, which only makes a recovery wait for those groups.
+// saveDroppedGroups returns the list in the file. It ignores an older one, which can be of a history that a recovery has discarded.
+func (s *server) saveDroppedGroups(saved *storepb.DroppedGroups, reply *metapb.HeartbeatReply) *storepb.DroppedGroups {
+	if reply.Timestamp <= saved.GetTimestamp() || slices.Equal(reply.DroppedGroupIds, saved.GetGroupIds()) {
+		return saved
+	}
+	next := &storepb.DroppedGroups{Timestamp: reply.Timestamp, GroupIds: reply.DroppedGroupIds, ClusterId: s.identity.ClusterID}
+	encoded, _ := proto.Marshal(next) // It fails only for a string.
+	encoded = binary.LittleEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
+	path := filepath.Join(s.config.DataDirectory, droppedGroupsFile)
+	if err := filesync.ReplaceFile(s.config.getFileSystem(), path, path+".tmp", encoded); err != nil {
+		slog.Debug("saving the dropped groups failed", "error", err)
+		return saved
+	}
+	return next
+}
+
+// readDroppedGroups returns nil if the file is absent, damaged or of another cluster, which only makes a recovery wait for those groups.
 func (s *server) readDroppedGroups() *storepb.DroppedGroups {
 	data, err := filesync.ReadFile(s.config.getFileSystem(), filepath.Join(s.config.DataDirectory, droppedGroupsFile))
 	dropped, end := &storepb.DroppedGroups{}, len(data)-crc32.Size
-	if err != nil || end < 0 || crc32.ChecksumIEEE(data[:end]) != binary.LittleEndian.Uint32(data[end:]) || proto.Unmarshal(data[:end], dropped) != nil {
+	if err != nil || end < 0 || crc32.ChecksumIEEE(data[:end]) != binary.LittleEndian.Uint32(data[end:]) || proto.Unmarshal(data[:end], dropped) != nil ||
+		dropped.ClusterId != s.identity.ClusterID {
 		return nil
 	}
 	return dropped

@@ -186,6 +186,7 @@ type DroppedGroups struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp     uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	GroupIds      []uint32               `protobuf:"varint,2,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	ClusterId     uint64                 `protobuf:"varint,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +233,13 @@ func (x *DroppedGroups) GetGroupIds() []uint32 {
 		return x.GroupIds
 	}
 	return nil
+}
+
+func (x *DroppedGroups) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
 }
 
 // RecoverRequest makes a group agree with meta after either has lost log entries.
@@ -322,10 +330,12 @@ const file_internal_api_storepb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"first_keys\x18\x06 \x03(\fR\tfirstKeys\x12*\n" +
 	"\x11min_route_version\x18\a \x01(\x04R\x0fminRouteVersion\x12A\n" +
-	"\x0edropped_groups\x18\b \x01(\v2\x1a.ordex.store.DroppedGroupsR\rdroppedGroups\"J\n" +
+	"\x0edropped_groups\x18\b \x01(\v2\x1a.ordex.store.DroppedGroupsR\rdroppedGroups\"i\n" +
 	"\rDroppedGroups\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1b\n" +
-	"\tgroup_ids\x18\x02 \x03(\rR\bgroupIds\"\xa1\x01\n" +
+	"\tgroup_ids\x18\x02 \x03(\rR\bgroupIds\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\x04R\tclusterId\"\xa1\x01\n" +
 	"\x0eRecoverRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x1e\n" +
