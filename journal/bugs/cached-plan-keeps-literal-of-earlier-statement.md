@@ -8,5 +8,5 @@
   also ignored that the binder compares the syntax of keys, literals included.
 - **Fix:** The binder lists each literal that it binds as a constant or compares (`Statement.FixedLiterals`), and a plan serves only texts
   with those values.
-- **Test:** `TestCachedPlanEqualsNewPlan`.
+- **Test:** `TestCachedPlanEqualsNewPlan`, and `TestCachedPlanFindsSequenceWithNameOfSystemRelation` for the name that `nextval` inspects.
 - **Cost:** Such statements get one plan for each value of those literals.

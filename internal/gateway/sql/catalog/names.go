@@ -107,6 +107,12 @@ func (c *Catalog) FindHiddenSchema(schema, name string) string {
 	return ""
 }
 
+// HasHiddenRelation reports whether FindHiddenSchema finds a schema for any name.
+func (c *Catalog) HasHiddenRelation() bool {
+	isHidden := func(name string) bool { return c.FindHiddenSchema("", name) != "" }
+	return slices.ContainsFunc(postgresRelationNames, isHidden) || slices.ContainsFunc(slices.Collect(maps.Keys(systemRelationNames)), isHidden)
+}
+
 // QualifyHiddenName applies FindHiddenSchema to a name as SQL spells it.
 func (c *Catalog) QualifyHiddenName(text string) string {
 	if schema, name, err := SplitQualifiedName(text); err == nil && c.FindHiddenSchema(schema, name) != schema {

@@ -56,6 +56,8 @@ type binder struct {
 	literalParameters []LiteralParameter
 	// fixedLiterals becomes Statement.FixedLiterals.
 	fixedLiterals map[int]bool
+	// foundHiddenRelation is nil until hasHiddenRelation is called.
+	foundHiddenRelation *bool
 
 	// variant is expr.CurrentVariant except in a legacy definition.
 	variant expr.Variant

@@ -57,6 +57,14 @@ func (b *binder) bindSequenceCall(s *scope, name string, nodes []*pg.Node) (expr
 	})
 }
 
+// hasHiddenRelation searches the catalog once, since a statement can have thousands of calls.
+func (b *binder) hasHiddenRelation() bool {
+	if b.foundHiddenRelation == nil {
+		b.foundHiddenRelation = new(b.catalog.HasHiddenRelation())
+	}
+	return *b.foundHiddenRelation
+}
+
 // bindSequenceName returns an OID. In stored text, a literal stands for the sequence that it named at the definition.
 func (b *binder) bindSequenceName(s *scope, node *pg.Node) (expr.Expr, error) {
 	literal := cmp.Or(node.GetTypeCast().GetArg(), node).GetAConst().GetSval()
@@ -66,8 +74,11 @@ func (b *binder) bindSequenceName(s *scope, node *pg.Node) (expr.Expr, error) {
 		literal = nil
 		b.recorder.editLater(func() { wrapInCast(node, "regclass") })
 	}
-	if b.stored == nil && literal != nil && b.catalog != nil && b.catalog.QualifyHiddenName(literal.Sval) != literal.Sval {
-		node = pg.MakeAConstStrNode(b.catalog.QualifyHiddenName(literal.Sval), noLocation)
+	if b.stored == nil && literal != nil && b.catalog != nil && b.hasHiddenRelation() {
+		// The plan depends on whether the name is hidden.
+		if b.fixLiterals(node); b.catalog.QualifyHiddenName(literal.Sval) != literal.Sval {
+			node = pg.MakeAConstStrNode(b.catalog.QualifyHiddenName(literal.Sval), noLocation)
+		}
 	}
 	if b.stored == nil || literal == nil {
 		return b.bindSystemCall(s, []*pg.Node{node}, func(_ *pgcatalog.Objects, arguments []expr.Expr) (expr.Expr, error) {

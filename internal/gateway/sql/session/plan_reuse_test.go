@@ -51,3 +51,11 @@ func TestCachedPlanEqualsNewPlan(t *testing.T) {
 		}
 	}
 }
+
+func TestCachedPlanFindsSequenceWithNameOfSystemRelation(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	client.MustRun("CREATE SEQUENCE numbers; CREATE SEQUENCE pg_cursors START 7")
+	client.Expect("SELECT nextval('numbers')", "1")
+	client.Expect("SELECT nextval('pg_cursors')", "7")
+}
