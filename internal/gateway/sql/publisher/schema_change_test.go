@@ -202,6 +202,11 @@ func TestPublicationChangeWaitsForWriters(t *testing.T) {
 	require.Contains(t, writer.Run("DELETE FROM events; COMMIT"), "ERROR 40001")
 	writer.Run("ROLLBACK")
 
+	// A fixed snapshot cannot lock a later table.
+	owner.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ; CREATE PUBLICATION everything FOR ALL TABLES")
+	writer.MustRun("CREATE TABLE visits (page text)")
+	owner.Expect("COMMIT", "ERROR 40001")
+
 	// A change that its transaction reverts stops no writer.
 	writer.MustRun("BEGIN; INSERT INTO events VALUES (0)")
 	owner.MustRun("ALTER PUBLICATION shop SET (publish = ''); DELETE FROM events; ALTER PUBLICATION shop SET (publish = 'delete')")
