@@ -73,6 +73,16 @@ func runCheckouts(ctx context.Context, dsns []string, random *rand.Rand, commitC
 	}
 }
 
+// logGoroutines shows where each running node waits.
+func logGoroutines(t *testing.T, started *cluster.Cluster) {
+	for _, process := range slices.Concat(started.Gateways, started.Stores, started.Metas) {
+		ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+		stacks, err := started.Fetch(ctx, process, "/debug/pprof/goroutine?debug=1")
+		cancel()
+		t.Logf("goroutines of %s (error: %v):\n%s", process.Name, err, stacks)
+	}
+}
+
 func TestSubscriberSeesWholeOrdersThroughFaults(t *testing.T) {
 	t.Parallel()
 	started := clustertest.Start(t, cluster.Options{MetaCount: 3, GatewayCount: 2, Flags: map[cluster.Role][]string{cluster.RoleMeta: {"--gc-delay=1s"}}})
@@ -87,6 +97,12 @@ func TestSubscriberSeesWholeOrdersThroughFaults(t *testing.T) {
 	defer tasks.Wait()
 	ctx, stopTasks := context.WithCancel(t.Context())
 	defer stopTasks()
+	// It precedes the end of the checkouts, whose stall it is to explain.
+	defer func() {
+		if t.Failed() {
+			logGoroutines(t, started)
+		}
+	}()
 	for seed := range uint64(4) {
 		tasks.Go(func() { runCheckouts(ctx, started.DSNs, rand.New(rand.NewPCG(seed, 0)), &commitCount) })
 	}
