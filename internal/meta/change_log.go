@@ -9,9 +9,12 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ordex.invalid/ordex.git/internal/api/commitclock"
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/version"
+	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
 const (
@@ -37,20 +40,38 @@ func (l *leader) listSlots(ctx context.Context, _ *metapb.Empty) (*metapb.SlotLi
 	return &metapb.SlotList{Slots: l.machine.ListSlots()}, nil
 }
 
+// confirmPresent returns a time of this call, with the timestamp that was the latest then.
+func (l *leader) confirmPresent(ctx context.Context) (commitclock.Sample, error) {
+	present, term, hasStep := l.machine.ObservePresent()
+	if hasStep {
+		if err := l.propose(ctx, metapb.MethodCollectGarbage, &metapb.CollectGarbageCommand{SamplesClock: true, MaxRecordCount: 1}, nil); err != nil {
+			return present, metapb.ErrRetry
+		}
+		present, term, _ = l.machine.ObservePresent()
+	}
+	if position, err := l.replica.ReadIndex(ctx); err != nil || position.Term != term {
+		return present, metapb.ErrRetry
+	}
+	return present, nil
+}
+
 func (l *leader) readChangeInterval(ctx context.Context, request *metapb.ChangeIntervalRequest) (*metapb.ChangeIntervalReply, error) {
-	currentTime := l.readWallTime()
-	if err := l.confirmLeadership(ctx); err != nil {
+	present, err := l.confirmPresent(ctx)
+	if err != nil {
 		return nil, err
 	}
-	return l.machine.ReadChangeInterval(request, currentTime), nil
+	return l.machine.ReadChangeInterval(request, present), nil
 }
 
 func (l *leader) getPastState(ctx context.Context, request *metapb.PastStateRequest) (*metapb.PastStateReply, error) {
-	currentTime := l.readWallTime()
-	if err := l.confirmLeadership(ctx); err != nil {
+	if err := wait.Sleep(ctx, commitclock.GetSettlingDelay(request.Time, l.readWallTime())); err != nil {
 		return nil, err
 	}
-	return l.machine.GetPastState(request, currentTime), nil
+	present, err := l.confirmPresent(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return l.machine.GetPastState(request, present), nil
 }
 
 // confirmCapture requires the positions at which groups have reported that they capture.
@@ -77,7 +98,7 @@ func (l *leader) truncateChangeLog(ctx context.Context, _ time.Time) error {
 	if oldestCursor == math.MaxUint64 {
 		return nil
 	}
-	request := &metapb.TruncateChangeLogRequest{}
+	request := &metapb.TruncateChangeLogRequest{KeepsHistory: l.machine.GetClusterVersion() >= version.Correctness}
 	view := l.machine.GetView()
 	if storeID := l.stores.findOversizedChangeLog(view.Topology, capture); storeID != 0 && isMostlyUnread(capture, oldestCursor, view.Timestamp) {
 		request.MinCursor, request.Reason = (oldestCursor+view.Timestamp+1)/2, fmt.Sprintf("the unread changes became too large for the disk of store %d", storeID)

@@ -51,7 +51,7 @@ func (c *collector) collect(ctx context.Context, now time.Time) error {
 		oldestSentAt, _ := l.gateways.getMinimum(now, func(last pin) uint64 { return last.request.OldestSentAt })
 		command.RecordWatermark = min(oldestSentAt, c.history.getTimestampAt(now.Add(-min(recordDelay, l.config.GCDelay))))
 		command.GcWatermark = min(command.GcWatermark, c.getOldestRetained(now, &view))
-		command.SamplesClock = l.machine.IsClockSampleDue(l.readWallTime())
+		command.SamplesClock = l.machine.IsClockSampleDue()
 	}
 	c.history.dropBelow(command.GcWatermark)
 	if !command.SamplesClock && command.GcWatermark <= view.GCWatermark && len(command.Resolutions)+counts.TransactionRecords+counts.DroppedIndexes == 0 {

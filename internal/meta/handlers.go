@@ -120,7 +120,7 @@ func (s *server) logRequest(method transport.Method, request []byte, responder t
 	if method == metapb.MethodCommit && len(request) >= largeCommitBatchBytes {
 		machine.RequestSpareProcessors()
 	}
-	s.replica.ProposeAsync(s.wrapCommand(method, request), func(_ replication.Position, result []byte, err error) {
+	s.proposeAsync(method, request, func(_ replication.Position, result []byte, err error) {
 		if err != nil {
 			result = metapb.EncodeReply(nil, convertProposalError(err))
 		}
@@ -131,11 +131,18 @@ func (s *server) logRequest(method transport.Method, request []byte, responder t
 	})
 }
 
-func (s *server) wrapCommand(method transport.Method, request []byte) []byte {
-	if s.node.GetClusterVersion() < version.Sale {
-		return state.WrapCommand(method, request)
+// proposeAsync appends a command to the log, in the format of the cluster version.
+func (s *server) proposeAsync(method transport.Method, request []byte, done func(replication.Position, []byte, error)) {
+	s.proposalMutex.Lock()
+	defer s.proposalMutex.Unlock()
+	switch clusterVersion := s.node.GetClusterVersion(); {
+	case clusterVersion < version.Sale:
+		s.replica.ProposeAsync(state.WrapCommand(method, request), done)
+	case clusterVersion < version.Correctness:
+		s.replica.ProposeAsync(state.WrapTimedCommand(method, request, s.readWallTime()), done)
+	default:
+		s.replica.ProposeAsync(s.machine.WrapSampledCommand(method, request), done)
 	}
-	return state.WrapTimedCommand(method, request, s.readWallTime())
 }
 
 func (s *server) awaitLeadership(ctx context.Context, _ *metapb.Empty) (*metapb.LeaderReply, error) {

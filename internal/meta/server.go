@@ -48,6 +48,8 @@ type server struct {
 	survey atomic.Pointer[storeSurvey]
 	// membershipMutex is held from the check of a store's change of membership until its outcome.
 	membershipMutex wait.Mutex
+	// proposalMutex keeps the log in the order of the times that its entries carry.
+	proposalMutex sync.Mutex
 }
 
 // Run serves until ctx ends or the disk fails.
@@ -100,6 +102,7 @@ func (s *server) openReplica() (err error) {
 	if err != nil {
 		return err
 	}
+	s.machine.SetWallClock(s.config.ReadWallClock)
 	machine := versionedMachine{s.machine, s.node}
 	if err := machine.adoptClusterVersion(); err != nil {
 		return err
@@ -138,7 +141,7 @@ func (s *server) propose(ctx context.Context, method transport.Method, request, 
 	if err != nil {
 		return err
 	}
-	_, result, err := s.replica.Propose(ctx, s.wrapCommand(method, encoded))
+	_, result, err := replication.WaitForOutcome(ctx, func(done func(replication.Position, []byte, error)) { s.proposeAsync(method, encoded, done) })
 	if err != nil {
 		return convertProposalError(err)
 	}

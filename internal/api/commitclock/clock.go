@@ -1,12 +1,13 @@
 // Package commitclock relates wall time to timestamps.
 //
-// Meta's leader puts its wall time into each log entry that can commit. The times are stored as they were read, so a
+// Meta's leader dates each log entry that commits with its wall time. The times are stored as they were read, so a
 // clock that jumps affects only the samples during the jump. No invariant and no retention depends on them.
 package commitclock
 
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -50,7 +51,7 @@ func New(chunks []*metapb.ClockChunk) Clock {
 	return clock
 }
 
-// Add records a sample whose timestamp is above all earlier ones.
+// Add records a sample whose timestamp is not below an earlier one.
 func (c *Clock) Add(sample Sample) {
 	baseTime := sample.Time - (sample.Time%chunkMicroseconds+chunkMicroseconds)%chunkMicroseconds
 	timeOffset := uint32(sample.Time - baseTime)
@@ -105,6 +106,30 @@ func (c *Clock) ListChunks() []*metapb.ClockChunk {
 		chunks[last] = proto.CloneOf(chunks[last])
 	}
 	return chunks
+}
+
+// CloneFrom returns a clock with at least the samples from timestamp on. Additions to either do not affect the other.
+func (c *Clock) CloneFrom(timestamp uint64) Clock {
+	suffix := Clock{chunks: c.chunks[c.findChunk(timestamp):]}
+	// The clone reduces no chunk, since it does not count the earlier samples.
+	return Clock{chunks: suffix.ListChunks()}
+}
+
+// GetLastTime returns the time of the last sample, or 0.
+func (c *Clock) GetLastTime() int64 {
+	if len(c.chunks) == 0 {
+		return 0
+	}
+	last := c.chunks[len(c.chunks)-1]
+	return GetSample(last, len(last.TimeOffsets)-1).Time
+}
+
+// GetSettlingDelay returns how long after currentTime a sample can still be merged with one before targetTime.
+func GetSettlingDelay(targetTime, currentTime int64) time.Duration {
+	if targetTime > currentTime {
+		return 0
+	}
+	return time.Duration(max(targetTime+resolutionMicroseconds-currentTime, 0)) * time.Microsecond
 }
 
 // GetSizeBytes returns the approximate memory of the clock.

@@ -637,7 +637,9 @@ type TruncateChangeLogRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	MinCursor uint64                 `protobuf:"varint,1,opt,name=min_cursor,json=minCursor,proto3" json:"min_cursor,omitempty"`
 	// reason becomes the problem of the slots below min_cursor, which are invalidated.
-	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// keeps_history leaves the history readable. It is set from cluster version 5 on.
+	KeepsHistory  bool `protobuf:"varint,3,opt,name=keeps_history,json=keepsHistory,proto3" json:"keeps_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -684,6 +686,13 @@ func (x *TruncateChangeLogRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *TruncateChangeLogRequest) GetKeepsHistory() bool {
+	if x != nil {
+		return x.KeepsHistory
+	}
+	return false
 }
 
 type ChangeIntervalRequest struct {
@@ -938,11 +947,12 @@ const file_internal_api_metapb_changes_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x122\n" +
-	"\tpositions\x18\x02 \x03(\v2\x14.ordex.meta.PositionR\tpositions\"Q\n" +
+	"\tpositions\x18\x02 \x03(\v2\x14.ordex.meta.PositionR\tpositions\"v\n" +
 	"\x18TruncateChangeLogRequest\x12\x1d\n" +
 	"\n" +
 	"min_cursor\x18\x01 \x01(\x04R\tminCursor\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"J\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12#\n" +
+	"\rkeeps_history\x18\x03 \x01(\bR\fkeepsHistory\"J\n" +
 	"\x15ChangeIntervalRequest\x12\x1b\n" +
 	"\tslot_name\x18\x01 \x01(\tR\bslotName\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"s\n" +

@@ -91,6 +91,121 @@ func (x *ClockChunk) GetTimestampOffsets() []uint32 {
 	return nil
 }
 
+// ClockSample says that timestamp was the latest until time.
+type ClockSample struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	Timestamp     uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockSample) Reset() {
+	*x = ClockSample{}
+	mi := &file_internal_api_metapb_history_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockSample) ProtoMessage() {}
+
+func (x *ClockSample) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_history_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockSample.ProtoReflect.Descriptor instead.
+func (*ClockSample) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_history_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClockSample) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *ClockSample) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+// ClockRun is a period (start_time, end_time] that the clock has passed without a step back or a gap.
+type ClockRun struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	StartTime int64                  `protobuf:"varint,1,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	EndTime   int64                  `protobuf:"varint,2,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	// first_log_number is the log file of an archive in which the run begins.
+	FirstLogNumber uint64 `protobuf:"varint,3,opt,name=first_log_number,json=firstLogNumber,proto3" json:"first_log_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ClockRun) Reset() {
+	*x = ClockRun{}
+	mi := &file_internal_api_metapb_history_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockRun) ProtoMessage() {}
+
+func (x *ClockRun) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_history_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockRun.ProtoReflect.Descriptor instead.
+func (*ClockRun) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_history_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClockRun) GetStartTime() int64 {
+	if x != nil {
+		return x.StartTime
+	}
+	return 0
+}
+
+func (x *ClockRun) GetEndTime() int64 {
+	if x != nil {
+		return x.EndTime
+	}
+	return 0
+}
+
+func (x *ClockRun) GetFirstLogNumber() uint64 {
+	if x != nil {
+		return x.FirstLogNumber
+	}
+	return 0
+}
+
 // CatalogEdit turns one catalog into that of version.
 type CatalogEdit struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -105,7 +220,7 @@ type CatalogEdit struct {
 
 func (x *CatalogEdit) Reset() {
 	*x = CatalogEdit{}
-	mi := &file_internal_api_metapb_history_proto_msgTypes[1]
+	mi := &file_internal_api_metapb_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -117,7 +232,7 @@ func (x *CatalogEdit) String() string {
 func (*CatalogEdit) ProtoMessage() {}
 
 func (x *CatalogEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_history_proto_msgTypes[1]
+	mi := &file_internal_api_metapb_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -130,7 +245,7 @@ func (x *CatalogEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogEdit.ProtoReflect.Descriptor instead.
 func (*CatalogEdit) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_history_proto_rawDescGZIP(), []int{1}
+	return file_internal_api_metapb_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CatalogEdit) GetVersion() uint64 {
@@ -172,7 +287,7 @@ type CatalogRevision struct {
 
 func (x *CatalogRevision) Reset() {
 	*x = CatalogRevision{}
-	mi := &file_internal_api_metapb_history_proto_msgTypes[2]
+	mi := &file_internal_api_metapb_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -184,7 +299,7 @@ func (x *CatalogRevision) String() string {
 func (*CatalogRevision) ProtoMessage() {}
 
 func (x *CatalogRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_history_proto_msgTypes[2]
+	mi := &file_internal_api_metapb_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -197,7 +312,7 @@ func (x *CatalogRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRevision.ProtoReflect.Descriptor instead.
 func (*CatalogRevision) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_history_proto_rawDescGZIP(), []int{2}
+	return file_internal_api_metapb_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CatalogRevision) GetEdit() *CatalogEdit {
@@ -220,13 +335,17 @@ type History struct {
 	OldestTimestamp uint64                 `protobuf:"varint,1,opt,name=oldest_timestamp,json=oldestTimestamp,proto3" json:"oldest_timestamp,omitempty"`
 	Clock           []*ClockChunk          `protobuf:"bytes,2,rep,name=clock,proto3" json:"clock,omitempty"`
 	Revisions       []*CatalogRevision     `protobuf:"bytes,3,rep,name=revisions,proto3" json:"revisions,omitempty"`
+	// The following fields exist from cluster version 5 on. proposed_samples continue clock, with the times of the proposals.
+	ProposedSamples []*ClockSample `protobuf:"bytes,4,rep,name=proposed_samples,json=proposedSamples,proto3" json:"proposed_samples,omitempty"`
+	// An erasure has ended the reads of times before erased_timestamp.
+	ErasedTimestamp uint64 `protobuf:"varint,5,opt,name=erased_timestamp,json=erasedTimestamp,proto3" json:"erased_timestamp,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_api_metapb_history_proto_msgTypes[3]
+	mi := &file_internal_api_metapb_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +357,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_history_proto_msgTypes[3]
+	mi := &file_internal_api_metapb_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +370,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_history_proto_rawDescGZIP(), []int{3}
+	return file_internal_api_metapb_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *History) GetOldestTimestamp() uint64 {
@@ -275,6 +394,20 @@ func (x *History) GetRevisions() []*CatalogRevision {
 	return nil
 }
 
+func (x *History) GetProposedSamples() []*ClockSample {
+	if x != nil {
+		return x.ProposedSamples
+	}
+	return nil
+}
+
+func (x *History) GetErasedTimestamp() uint64 {
+	if x != nil {
+		return x.ErasedTimestamp
+	}
+	return 0
+}
+
 // PastStateRequest names a state by its timestamp or, if that is 0, by its time.
 type PastStateRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -288,7 +421,7 @@ type PastStateRequest struct {
 
 func (x *PastStateRequest) Reset() {
 	*x = PastStateRequest{}
-	mi := &file_internal_api_metapb_history_proto_msgTypes[4]
+	mi := &file_internal_api_metapb_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +433,7 @@ func (x *PastStateRequest) String() string {
 func (*PastStateRequest) ProtoMessage() {}
 
 func (x *PastStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_history_proto_msgTypes[4]
+	mi := &file_internal_api_metapb_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +446,7 @@ func (x *PastStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastStateRequest.ProtoReflect.Descriptor instead.
 func (*PastStateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_history_proto_rawDescGZIP(), []int{4}
+	return file_internal_api_metapb_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PastStateRequest) GetTimestamp() uint64 {
@@ -342,15 +475,17 @@ type PastStateReply struct {
 	// timestamp is 0 if the state is older than the history, or in the future.
 	Timestamp uint64 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// catalog applies to an empty catalog.
-	Catalog       *CatalogEdit `protobuf:"bytes,2,opt,name=catalog,proto3" json:"catalog,omitempty"`
-	CurrentTime   int64        `protobuf:"varint,3,opt,name=current_time,json=currentTime,proto3" json:"current_time,omitempty"`
+	Catalog     *CatalogEdit `protobuf:"bytes,2,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	CurrentTime int64        `protobuf:"varint,3,opt,name=current_time,json=currentTime,proto3" json:"current_time,omitempty"`
+	// is_ambiguous reports that timestamp is 0 because the clock has passed the time more than once.
+	IsAmbiguous   bool `protobuf:"varint,4,opt,name=is_ambiguous,json=isAmbiguous,proto3" json:"is_ambiguous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PastStateReply) Reset() {
 	*x = PastStateReply{}
-	mi := &file_internal_api_metapb_history_proto_msgTypes[5]
+	mi := &file_internal_api_metapb_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +497,7 @@ func (x *PastStateReply) String() string {
 func (*PastStateReply) ProtoMessage() {}
 
 func (x *PastStateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_history_proto_msgTypes[5]
+	mi := &file_internal_api_metapb_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +510,7 @@ func (x *PastStateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastStateReply.ProtoReflect.Descriptor instead.
 func (*PastStateReply) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_history_proto_rawDescGZIP(), []int{5}
+	return file_internal_api_metapb_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PastStateReply) GetTimestamp() uint64 {
@@ -399,6 +534,13 @@ func (x *PastStateReply) GetCurrentTime() int64 {
 	return 0
 }
 
+func (x *PastStateReply) GetIsAmbiguous() bool {
+	if x != nil {
+		return x.IsAmbiguous
+	}
+	return false
+}
+
 var File_internal_api_metapb_history_proto protoreflect.FileDescriptor
 
 const file_internal_api_metapb_history_proto_rawDesc = "" +
@@ -410,7 +552,15 @@ const file_internal_api_metapb_history_proto_rawDesc = "" +
 	"\tbase_time\x18\x01 \x01(\x03R\bbaseTime\x12%\n" +
 	"\x0ebase_timestamp\x18\x02 \x01(\x04R\rbaseTimestamp\x12!\n" +
 	"\ftime_offsets\x18\x03 \x03(\rR\vtimeOffsets\x12+\n" +
-	"\x11timestamp_offsets\x18\x04 \x03(\rR\x10timestampOffsets\"\xb8\x01\n" +
+	"\x11timestamp_offsets\x18\x04 \x03(\rR\x10timestampOffsets\"?\n" +
+	"\vClockSample\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"n\n" +
+	"\bClockRun\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\x01 \x01(\x03R\tstartTime\x12\x19\n" +
+	"\bend_time\x18\x02 \x01(\x03R\aendTime\x12(\n" +
+	"\x10first_log_number\x18\x03 \x01(\x04R\x0efirstLogNumber\"\xb8\x01\n" +
 	"\vCatalogEdit\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x06tables\x18\x02 \x03(\v2\x11.ordex.meta.TableR\x06tables\x12*\n" +
@@ -418,19 +568,22 @@ const file_internal_api_metapb_history_proto_rawDesc = "" +
 	"\bsettings\x18\x04 \x01(\v2\x1c.ordex.meta.DatabaseSettingsR\bsettings\"q\n" +
 	"\x0fCatalogRevision\x12+\n" +
 	"\x04edit\x18\x01 \x01(\v2\x17.ordex.meta.CatalogEditR\x04edit\x121\n" +
-	"\ainverse\x18\x02 \x01(\v2\x17.ordex.meta.CatalogEditR\ainverse\"\x9d\x01\n" +
+	"\ainverse\x18\x02 \x01(\v2\x17.ordex.meta.CatalogEditR\ainverse\"\x8c\x02\n" +
 	"\aHistory\x12)\n" +
 	"\x10oldest_timestamp\x18\x01 \x01(\x04R\x0foldestTimestamp\x12,\n" +
 	"\x05clock\x18\x02 \x03(\v2\x16.ordex.meta.ClockChunkR\x05clock\x129\n" +
-	"\trevisions\x18\x03 \x03(\v2\x1b.ordex.meta.CatalogRevisionR\trevisions\"x\n" +
+	"\trevisions\x18\x03 \x03(\v2\x1b.ordex.meta.CatalogRevisionR\trevisions\x12B\n" +
+	"\x10proposed_samples\x18\x04 \x03(\v2\x17.ordex.meta.ClockSampleR\x0fproposedSamples\x12)\n" +
+	"\x10erased_timestamp\x18\x05 \x01(\x04R\x0ferasedTimestamp\"x\n" +
 	"\x10PastStateRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x122\n" +
-	"\x15known_catalog_version\x18\x03 \x01(\x04R\x13knownCatalogVersion\"\x84\x01\n" +
+	"\x15known_catalog_version\x18\x03 \x01(\x04R\x13knownCatalogVersion\"\xa7\x01\n" +
 	"\x0ePastStateReply\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x121\n" +
 	"\acatalog\x18\x02 \x01(\v2\x17.ordex.meta.CatalogEditR\acatalog\x12!\n" +
-	"\fcurrent_time\x18\x03 \x01(\x03R\vcurrentTimeB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
+	"\fcurrent_time\x18\x03 \x01(\x03R\vcurrentTime\x12!\n" +
+	"\fis_ambiguous\x18\x04 \x01(\bR\visAmbiguousB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
 
 var (
 	file_internal_api_metapb_history_proto_rawDescOnce sync.Once
@@ -444,30 +597,33 @@ func file_internal_api_metapb_history_proto_rawDescGZIP() []byte {
 	return file_internal_api_metapb_history_proto_rawDescData
 }
 
-var file_internal_api_metapb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_api_metapb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_api_metapb_history_proto_goTypes = []any{
 	(*ClockChunk)(nil),       // 0: ordex.meta.ClockChunk
-	(*CatalogEdit)(nil),      // 1: ordex.meta.CatalogEdit
-	(*CatalogRevision)(nil),  // 2: ordex.meta.CatalogRevision
-	(*History)(nil),          // 3: ordex.meta.History
-	(*PastStateRequest)(nil), // 4: ordex.meta.PastStateRequest
-	(*PastStateReply)(nil),   // 5: ordex.meta.PastStateReply
-	(*Table)(nil),            // 6: ordex.meta.Table
-	(*DatabaseSettings)(nil), // 7: ordex.meta.DatabaseSettings
+	(*ClockSample)(nil),      // 1: ordex.meta.ClockSample
+	(*ClockRun)(nil),         // 2: ordex.meta.ClockRun
+	(*CatalogEdit)(nil),      // 3: ordex.meta.CatalogEdit
+	(*CatalogRevision)(nil),  // 4: ordex.meta.CatalogRevision
+	(*History)(nil),          // 5: ordex.meta.History
+	(*PastStateRequest)(nil), // 6: ordex.meta.PastStateRequest
+	(*PastStateReply)(nil),   // 7: ordex.meta.PastStateReply
+	(*Table)(nil),            // 8: ordex.meta.Table
+	(*DatabaseSettings)(nil), // 9: ordex.meta.DatabaseSettings
 }
 var file_internal_api_metapb_history_proto_depIdxs = []int32{
-	6, // 0: ordex.meta.CatalogEdit.tables:type_name -> ordex.meta.Table
-	7, // 1: ordex.meta.CatalogEdit.settings:type_name -> ordex.meta.DatabaseSettings
-	1, // 2: ordex.meta.CatalogRevision.edit:type_name -> ordex.meta.CatalogEdit
-	1, // 3: ordex.meta.CatalogRevision.inverse:type_name -> ordex.meta.CatalogEdit
+	8, // 0: ordex.meta.CatalogEdit.tables:type_name -> ordex.meta.Table
+	9, // 1: ordex.meta.CatalogEdit.settings:type_name -> ordex.meta.DatabaseSettings
+	3, // 2: ordex.meta.CatalogRevision.edit:type_name -> ordex.meta.CatalogEdit
+	3, // 3: ordex.meta.CatalogRevision.inverse:type_name -> ordex.meta.CatalogEdit
 	0, // 4: ordex.meta.History.clock:type_name -> ordex.meta.ClockChunk
-	2, // 5: ordex.meta.History.revisions:type_name -> ordex.meta.CatalogRevision
-	1, // 6: ordex.meta.PastStateReply.catalog:type_name -> ordex.meta.CatalogEdit
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4, // 5: ordex.meta.History.revisions:type_name -> ordex.meta.CatalogRevision
+	1, // 6: ordex.meta.History.proposed_samples:type_name -> ordex.meta.ClockSample
+	3, // 7: ordex.meta.PastStateReply.catalog:type_name -> ordex.meta.CatalogEdit
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_history_proto_init() }
@@ -482,7 +638,7 @@ func file_internal_api_metapb_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_metapb_history_proto_rawDesc), len(file_internal_api_metapb_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

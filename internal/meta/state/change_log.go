@@ -13,6 +13,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/version"
 )
 
 // An interval ends after this many chunks of the commit clock, or once its catalog edits have maxIntervalEditBytes.
@@ -87,7 +88,12 @@ func (s *state) confirmCapture(request *metapb.ConfirmCaptureCommand) (*metapb.E
 func (s *state) truncateChangeLog(request *metapb.TruncateChangeLogRequest) (*metapb.Empty, error) {
 	minCursor := min(request.MinCursor, s.view.Timestamp)
 	s.invalidateSlots(minCursor, request.Reason)
-	s.history.dropBelow(minCursor)
+	if version.Cluster(s.clusterVersion) < version.Correctness {
+		s.history.dropBelow(minCursor)
+	} else if !request.KeepsHistory {
+		// The GC watermark then passes the history, once no transaction needs it.
+		s.history.erasedTimestamp = max(s.history.erasedTimestamp, minCursor)
+	}
 	if capture := s.changeLog.Capture; capture.IsEnabled {
 		capture.TruncatedThrough = s.getOldestCursor()
 	}
@@ -154,30 +160,32 @@ func (m *Machine) GetOldestCursor() uint64 {
 	return m.state.getOldestCursor()
 }
 
-// ReadChangeInterval answers request. currentTime was read before the applied state was confirmed to be the latest.
-func (m *Machine) ReadChangeInterval(request *metapb.ChangeIntervalRequest, currentTime int64) *metapb.ChangeIntervalReply {
+// ReadChangeInterval answers request. present is from ObservePresent, before the applied state was confirmed to be the latest.
+func (m *Machine) ReadChangeInterval(request *metapb.ChangeIntervalRequest, present commitclock.Sample) *metapb.ChangeIntervalReply {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	reply := &metapb.ChangeIntervalReply{Slot: proto.CloneOf(m.state.findSlot(request.SlotName))}
-	if reply.Slot.GetState() == metapb.SlotActive {
-		reply.Interval = m.state.buildInterval(min(max(request.After, reply.Slot.Cursor), m.state.view.Timestamp), currentTime)
+	// A slot that has become active since present has no interval yet.
+	if reply.Slot.GetState() == metapb.SlotActive && reply.Slot.Cursor <= present.Timestamp {
+		after := min(max(request.After, reply.Slot.Cursor), present.Timestamp)
+		reply.Interval = m.state.buildInterval(after, present, m.getClockLocked(after))
 	}
 	return reply
 }
 
-func (s *state) buildInterval(after uint64, currentTime int64) *metapb.ChangeInterval {
+func (s *state) buildInterval(after uint64, present commitclock.Sample, clock *commitclock.Clock) *metapb.ChangeInterval {
 	interval := &metapb.ChangeInterval{After: after, Counters: maps.Clone(s.counters)}
 	revisions := listRevisionsAfter(s.history.revisions, after)
-	maxTimestamp, editBytes := s.view.Timestamp, 0
+	maxTimestamp, editBytes := present.Timestamp, 0
 	for _, revision := range revisions {
 		if editBytes += proto.Size(revision.Edit); editBytes >= maxIntervalEditBytes {
-			maxTimestamp = revision.Edit.Version
+			maxTimestamp = min(maxTimestamp, revision.Edit.Version)
 			break
 		}
 	}
 	var end commitclock.Sample
-	interval.Clock, end = s.history.clock.Cut(after, maxTimestamp, maxIntervalChunkCount)
-	end = cmp.Or(end, commitclock.Sample{Time: currentTime, Timestamp: s.view.Timestamp})
+	interval.Clock, end = clock.Cut(after, maxTimestamp, maxIntervalChunkCount)
+	end = cmp.Or(end, present)
 	interval.Through, interval.EndTime = end.Timestamp, end.Time
 	for _, revision := range revisions[:len(revisions)-len(listRevisionsAfter(revisions, interval.Through))] {
 		interval.CatalogEdits = append(interval.CatalogEdits, revision.Edit)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ordex.invalid/ordex.git/internal/api/commitclock"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/version"
@@ -39,7 +40,7 @@ func (d slotDriver) confirmCapture(generation uint64, groupID uint32) {
 }
 
 func (d slotDriver) readInterval() *metapb.ChangeIntervalReply {
-	return d.ReadChangeInterval(&metapb.ChangeIntervalRequest{SlotName: "slot"}, 0)
+	return d.ReadChangeInterval(&metapb.ChangeIntervalRequest{SlotName: "slot"}, commitclock.Sample{Timestamp: d.GetView().Timestamp})
 }
 
 func TestSlotKeepsCatalogsButNotTheWatermark(t *testing.T) {
@@ -57,12 +58,12 @@ func TestSlotKeepsCatalogsButNotTheWatermark(t *testing.T) {
 	require.Equal(t, d.GetView().Timestamp, interval.Through)
 	require.Equal(t, []uint32{2}, interval.GroupIds)
 	require.Len(t, interval.CatalogEdits, 2)
-	require.Len(t, d.GetPastState(&metapb.PastStateRequest{Timestamp: created}, 0).Catalog.Tables, 1)
-	require.Empty(t, d.GetPastState(&metapb.PastStateRequest{Timestamp: created - 1}, 0).Catalog.Tables)
+	require.Len(t, d.GetPastState(&metapb.PastStateRequest{Timestamp: created}, commitclock.Sample{}).Catalog.Tables, 1)
+	require.Empty(t, d.GetPastState(&metapb.PastStateRequest{Timestamp: created - 1}, commitclock.Sample{}).Catalog.Tables)
 
 	d.editSlot(metapb.SlotAction_SLOT_ACTION_UPDATE, interval.Through)
 	d.CollectGarbage()
-	require.Zero(t, d.GetPastState(&metapb.PastStateRequest{Timestamp: created}, 0).Timestamp)
+	require.Zero(t, d.GetPastState(&metapb.PastStateRequest{Timestamp: created}, commitclock.Sample{}).Timestamp)
 	d.editSlot(metapb.SlotAction_SLOT_ACTION_DROP, 0)
 	require.False(t, d.GetCaptureSettings().IsEnabled)
 }
@@ -136,4 +137,14 @@ func TestIndexBuildPinsNothingForLogicalSlot(t *testing.T) {
 		d.CollectGarbage()
 		require.Equal(t, isPinned, d.ListSlots()[0].State == metapb.SlotInvalid)
 	}
+}
+
+func TestOversizedLogKeepsTheHistory(t *testing.T) {
+	d := startSlot(t)
+	d.Run(metapb.MethodRaiseVersion, &metapb.ClusterVersion{Version: uint32(version.Correctness)}, nil)
+	start := d.GetHistoryStart()
+	d.CreateTable(7)
+	d.Run(metapb.MethodTruncateChangeLog, &metapb.TruncateChangeLogRequest{MinCursor: d.GetView().Timestamp, KeepsHistory: true}, nil)
+	require.Equal(t, metapb.SlotInvalid, d.readInterval().Slot.State)
+	require.Equal(t, start, d.GetHistoryStart())
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/btree"
@@ -41,6 +42,7 @@ func Open(fileSystem vfs.FS, directory string) (*Machine, error) {
 		checkpointPath: fileSystem.PathJoin(directory, checkpointFileName),
 		state:          newState(),
 		movesChanged:   make(chan struct{}, 1),
+		timer:          commitTimer{readWallClock: time.Now},
 	}
 	if err := m.readCheckpoint(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("cannot load %s: %w", m.checkpointPath, err)

@@ -18,14 +18,21 @@ const maxHistoryBytes = 128 << 20
 // history relates the timestamps from oldestTimestamp on to their wall times and catalogs. It is empty below cluster version 4.
 type history struct {
 	oldestTimestamp uint64
+	// An erasure has ended the reads of times before erasedTimestamp. An open transaction can still share such a snapshot.
+	erasedTimestamp uint64
 	clock           commitclock.Clock
+	// proposedSamples continue clock. They are those of the entries whose measured samples have not been applied.
+	proposedSamples []commitclock.Sample
 	// revisions ascend, and are immutable.
 	revisions     []*metapb.CatalogRevision
 	revisionBytes int
 }
 
 func decodeHistory(encoded *metapb.History) history {
-	h := history{oldestTimestamp: encoded.GetOldestTimestamp(), clock: commitclock.New(encoded.GetClock())}
+	h := history{oldestTimestamp: encoded.GetOldestTimestamp(), erasedTimestamp: encoded.GetErasedTimestamp(), clock: commitclock.New(encoded.GetClock())}
+	for _, sample := range encoded.GetProposedSamples() {
+		h.proposedSamples = append(h.proposedSamples, commitclock.Sample{Time: sample.Time, Timestamp: sample.Timestamp})
+	}
 	for _, revision := range encoded.GetRevisions() {
 		h.addRevision(revision)
 	}
@@ -33,7 +40,11 @@ func decodeHistory(encoded *metapb.History) history {
 }
 
 func (h *history) encode() *metapb.History {
-	return &metapb.History{OldestTimestamp: h.oldestTimestamp, Clock: h.clock.ListChunks(), Revisions: slices.Clone(h.revisions)}
+	encoded := &metapb.History{OldestTimestamp: h.oldestTimestamp, ErasedTimestamp: h.erasedTimestamp, Clock: h.clock.ListChunks(), Revisions: slices.Clone(h.revisions)}
+	for _, sample := range h.proposedSamples {
+		encoded.ProposedSamples = append(encoded.ProposedSamples, &metapb.ClockSample{Time: sample.Time, Timestamp: sample.Timestamp})
+	}
+	return encoded
 }
 
 func (h *history) addRevision(revision *metapb.CatalogRevision) {
@@ -82,38 +93,35 @@ func (s *state) trimHistory() {
 	}
 }
 
-// GetHistoryStart returns the oldest timestamp whose catalog is known.
+// GetHistoryStart returns the oldest timestamp that a read of a time can get.
 func (m *Machine) GetHistoryStart() uint64 {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	return m.state.history.oldestTimestamp
+	return max(m.state.history.oldestTimestamp, m.state.history.erasedTimestamp)
 }
 
-// ListClockChunks returns the samples of the commit clock.
-func (m *Machine) ListClockChunks() []*metapb.ClockChunk {
+// GetPastState answers request. present is from ObservePresent, before the applied state was confirmed to be the latest.
+func (m *Machine) GetPastState(request *metapb.PastStateRequest, present commitclock.Sample) *metapb.PastStateReply {
 	m.mutex.RLock()
-	defer m.mutex.RUnlock()
-	return m.state.history.clock.ListChunks()
-}
-
-// IsClockSampleDue reports whether the commit clock needs a sample at currentTime.
-func (m *Machine) IsClockSampleDue(currentTime int64) bool {
-	m.mutex.RLock()
-	defer m.mutex.RUnlock()
-	return m.state.history.clock.IsSampleDue(currentTime)
-}
-
-// GetPastState answers request. currentTime was read before the applied state was confirmed to be the latest.
-func (m *Machine) GetPastState(request *metapb.PastStateRequest, currentTime int64) *metapb.PastStateReply {
-	m.mutex.RLock()
-	view, past := m.state.view, m.state.history.encode()
+	view, past, clock := m.state.view, m.state.history.encode(), m.getClockLocked(0)
 	m.mutex.RUnlock()
-	timestamp := request.Timestamp
+	timestamp, currentTime := request.Timestamp, present.Time
 	if timestamp == 0 {
+		chunks := clock.ListChunks()
+		// A commit since present has a later sample.
+		end := commitclock.Sample{Time: currentTime, Timestamp: view.Timestamp}
+		if view.Timestamp > present.Timestamp {
+			end.Time = max(end.Time, clock.GetLastTime())
+		}
+		var runs commitclock.Runs
+		runs.AddChunks(chunks, 0)
+		if runs.Add(end.Time, 0); runs.FindOverlap(request.Time) != nil {
+			return &metapb.PastStateReply{CurrentTime: currentTime, IsAmbiguous: true}
+		}
 		search := commitclock.NewSearch(request.Time)
-		search.AddChunks(past.Clock, 0)
-		search.Add(commitclock.Sample{Time: currentTime, Timestamp: view.Timestamp})
-		if _, isInGap := search.FindGap(); !isInGap {
+		search.AddChunks(chunks, 0)
+		search.Add(end)
+		if _, isInGap := search.FindGap(); !isInGap && search.GetTimestamp() >= past.ErasedTimestamp {
 			timestamp = search.GetTimestamp()
 		}
 	}

@@ -129,6 +129,23 @@ func (t jobTable) withoutOldJobs(gcWatermark uint64) jobTable {
 	return slices.DeleteFunc(t, func(job *jobRecord) bool { return !job.IsOpen() && job.EndTimestamp < limit })
 }
 
+// withoutOldestEndedJob removes a job that a retained history keeps above the GC watermark, unless too few have ended.
+// The next job of its kind takes over its indexes, which thus stay unpublished at least as long.
+func (t jobTable) withoutOldestEndedJob() jobTable {
+	ended := slices.DeleteFunc(slices.Clone(t), func(job *jobRecord) bool { return job.IsOpen() })
+	if len(ended) <= maxEndedJobCount {
+		return t
+	}
+	slices.SortFunc(ended, func(a, b *jobRecord) int { return cmp.Compare(a.EndTimestamp, b.EndTimestamp) })
+	for index, oldest := range ended {
+		if next := ended[index+1:].find(func(job *jobRecord) bool { return job.Kind == oldest.Kind }); next != nil {
+			next.IndexIds = append(oldest.IndexIds, next.IndexIds...)
+			return slices.DeleteFunc(t, func(job *jobRecord) bool { return job == oldest })
+		}
+	}
+	return t
+}
+
 func (t jobTable) encode() (records []*metapb.JobRecord) {
 	for _, job := range t {
 		record := &metapb.JobRecord{Job: proto.CloneOf(job.Job)}

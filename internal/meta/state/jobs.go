@@ -10,6 +10,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 )
 
@@ -47,6 +48,9 @@ func (s *state) beginJob(request *metapb.BeginJobRequest) (*metapb.JobReply, err
 	job := newJobRecord(request.Job)
 	job.Id = s.getNextJobID()
 	jobs := append(slices.Clone(s.jobs), job).withoutOldJobs(s.view.GCWatermark)
+	if len(jobs) > maxJobCount && version.Cluster(s.clusterVersion) >= version.Correctness {
+		jobs = jobs.withoutOldestEndedJob()
+	}
 	if len(jobs) > maxJobCount {
 		return nil, fmt.Errorf("the cluster has reached its limit of %d open or just ended jobs", maxJobCount)
 	}

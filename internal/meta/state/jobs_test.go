@@ -10,6 +10,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/meta/state"
 	"ordex.invalid/ordex.git/internal/meta/state/statetest"
 )
@@ -108,4 +109,17 @@ func TestEndedJobsAreForgotten(t *testing.T) {
 	}
 	require.Less(t, len(d.ListJobs()), 100)
 	require.Equal(t, openID, d.ListJobs()[0].Id)
+}
+
+func TestRetainedHistoryDoesNotExhaustTheJobLimit(t *testing.T) {
+	d, firstID := beginLoadingJob(t)
+	d.Run(metapb.MethodRaiseVersion, &metapb.ClusterVersion{Version: uint32(version.Correctness)}, nil)
+	publishJob(d, firstID)
+	const maxJobCount = 4096
+	for number := range maxJobCount + 3 {
+		updateJob(d, beginJob(d, fmt.Sprint(number)), &metapb.UpdateJobRequest{State: metapb.JobState_JOB_STATE_FAILED})
+	}
+	require.Len(t, d.ListJobs(), maxJobCount)
+	_, unpublished := d.GetUnpublishedIndexes()
+	require.Equal(t, []uint32{jobIndexID}, unpublished)
 }

@@ -41,6 +41,7 @@ type Machine struct {
 	mutex           sync.RWMutex
 	state           *state
 	movesChanged    chan struct{}
+	timer           commitTimer
 }
 
 // state is what a checkpoint holds, with the indexes derived from it.
@@ -166,18 +167,28 @@ func (m *Machine) Apply(entries []replication.Entry) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	lastMoveID := m.state.moves.lastID
+	var ownTimestamps []uint64
 	for i := range entries {
 		entry := &entries[i]
 		if len(entry.Data) > 0 {
+			previousTimestamp := m.state.view.Timestamp
 			if err := m.state.applyEntry(entry); err != nil {
 				return err
 			}
+			if entry.HasProposer && entry.Data[0] == sampledFormatVersion && m.state.view.Timestamp > previousTimestamp {
+				ownTimestamps = append(ownTimestamps, previousTimestamp)
+			}
+		}
+		if entry.Position.Term != m.state.applied.Term {
+			m.timer.beginTerm()
 		}
 		m.state.applied = entry.Position
 		if invariant.IsShared() {
 			m.state.assertApplied(entry)
 		}
 	}
+	// The commits of all entries become visible together, with the release of the mutex.
+	m.timer.measure(ownTimestamps, m.state.history.proposedSamples)
 	if m.state.moves.lastID != lastMoveID {
 		select {
 		case m.movesChanged <- struct{}{}:
@@ -189,10 +200,16 @@ func (m *Machine) Apply(entries []replication.Entry) error {
 
 func (s *state) applyEntry(entry *replication.Entry) error {
 	data, sample := entry.Data, commitclock.Sample{Timestamp: s.view.Timestamp}
-	isTimed := data[0] == timedFormatVersion && len(data) > wallTimeBytes
+	isSampled := data[0] == sampledFormatVersion
+	isTimed := (isSampled || data[0] == timedFormatVersion) && len(data) > wallTimeBytes
 	if isTimed {
 		data = data[:len(data)-wallTimeBytes]
 		sample.Time = int64(binary.LittleEndian.Uint64(entry.Data[len(data):]))
+	}
+	if isTimed && isSampled {
+		var measured []commitclock.Sample
+		data, measured = cutSamples(data)
+		s.history.proposedSamples = addMeasuredSamples(&s.history.clock, s.history.proposedSamples, measured)
 	}
 	if len(data) < 2 || data[0] != commandFormatVersion && !isTimed || commands[transport.Method(data[1])] == nil {
 		return fmt.Errorf("meta log entry %s has unsupported header %x; it was written by a newer version", entry.Position, data[:min(2, len(data))])
@@ -206,7 +223,11 @@ func (s *state) applyEntry(entry *replication.Entry) error {
 		entry.Result = metapb.EncodeReply(reply, err)
 	}
 	if isTimed && s.view.Timestamp > sample.Timestamp {
-		s.history.clock.Add(sample)
+		if isSampled || len(s.history.proposedSamples) > 0 {
+			s.history.proposedSamples = append(s.history.proposedSamples, sample)
+		} else {
+			s.history.clock.Add(sample)
+		}
 	}
 	return nil
 }

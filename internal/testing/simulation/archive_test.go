@@ -39,9 +39,9 @@ type tableState struct {
 	rows []row
 }
 
-func startArchiveCluster(t *testing.T, location string, metaCount int) *archiveTest {
+func startArchiveCluster(t *testing.T, location string, metaCount int, metaFlags ...string) *archiveTest {
 	settings := clusterSettings{
-		metaCount: metaCount, storeCount: 3, gatewayCount: 2, syncDelay: time.Millisecond,
+		metaCount: metaCount, storeCount: 3, gatewayCount: 2, syncDelay: time.Millisecond, metaFlags: metaFlags,
 		storeFlags: []string{"--memory-limit=1GiB", "--cache-size=8MiB", "--max-disk-size=200MiB", "--log-segment-size=128KiB"}, gatewayFlags: []string{"--hot-cache-mib=1"},
 	}
 	a := &archiveTest{startCluster(t, settings, rand.New(rand.NewPCG(1, 0))), t, location}
@@ -54,11 +54,15 @@ func startArchiveCluster(t *testing.T, location string, metaCount int) *archiveT
 func runArchiveTest(t *testing.T, retention time.Duration, run func(*archiveTest)) {
 	runInBubble(t, func(t *testing.T) {
 		a := startArchiveCluster(t, filepath.Join(t.TempDir(), "archive"), 1)
-		require.NoError(t, backup.Initialize(t.Context(), a.location))
-		a.change("CREATE TABLE t (id bigserial PRIMARY KEY, n int NOT NULL); INSERT INTO t (n) SELECT generate_series(1, 100)")
-		a.query(fmt.Sprintf("CALL ordex_start_continuous_backup('%s', '%s')", a.location, retention))
+		a.startArchiving(retention)
 		run(a)
 	})
+}
+
+func (a *archiveTest) startArchiving(retention time.Duration) {
+	require.NoError(a.t, backup.Initialize(a.t.Context(), a.location))
+	a.change("CREATE TABLE t (id bigserial PRIMARY KEY, n int NOT NULL); INSERT INTO t (n) SELECT generate_series(1, 100)")
+	a.query(fmt.Sprintf("CALL ordex_start_continuous_backup('%s', '%s')", a.location, retention))
 }
 
 func (a *archiveTest) send(sql string) (result, error) { return sendQuery(a.gateways[0], sql) }

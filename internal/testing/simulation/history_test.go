@@ -199,3 +199,23 @@ func TestReadTimeIsRefusedInAClockJumpButNotInAnIdlePeriod(t *testing.T) {
 		s.requireSnapshotTooOld()
 	})
 }
+
+func TestErasureKeepsTheSnapshotOfAnOpenExporter(t *testing.T) {
+	runHistoryTest(t, nil, func(s *shop) {
+		exporter, name := s.connect(1), ""
+		exporter.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT set_config('test.name', pg_export_snapshot(), false)")
+		// The rows of a simulated session have only integers.
+		for _, code := range exporter.execute("SELECT ascii(substr(current_setting('test.name'), i, 1)) FROM generate_series(1, length(current_setting('test.name'))) i") {
+			name += string(rune(code[0]))
+		}
+		s.execute("UPDATE accounts SET balance = 1; CREATE TABLE later (id int)")
+		erasureErrors := make(chan error, 1)
+		go func() { erasureErrors <- s.admin.Erase(s.t.Context(), nil) }()
+		time.Sleep(20 * time.Second)
+		s.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '%s'", name)
+		s.requireBalances(0, 0, 0)
+		s.execute("COMMIT")
+		exporter.execute("COMMIT")
+		require.NoError(s.t, <-erasureErrors)
+	})
+}

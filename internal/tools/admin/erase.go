@@ -101,6 +101,9 @@ func (c *Client) runErasure(ctx context.Context, kvClient *kv.Client, progress P
 	if view, err = c.getView(ctx); err == nil {
 		err = c.eraseChangeLog(ctx, view.Timestamp, progress)
 	}
+	if err == nil && view.Catalog.Version > timestamp && c.node.GetClusterVersion() >= version.Correctness {
+		_, err = c.waitUntilUnreadable(ctx, view.Catalog.Version, progress)
+	}
 	if err != nil {
 		return err
 	}

@@ -95,7 +95,9 @@ type Progress struct {
 	// elapsed_time sums the monotonic clocks of all writers, so it never exceeds the real time.
 	ElapsedTime int64 `protobuf:"varint,4,opt,name=elapsed_time,json=elapsedTime,proto3" json:"elapsed_time,omitempty"`
 	// log_bytes sums the uncompressed records.
-	LogBytes      uint64 `protobuf:"varint,5,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
+	LogBytes uint64 `protobuf:"varint,5,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
+	// clock_runs are the latest of all chains, oldest first. They are recorded from cluster version 5 on.
+	ClockRuns     []*metapb.ClockRun `protobuf:"bytes,6,rep,name=clock_runs,json=clockRuns,proto3" json:"clock_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +165,13 @@ func (x *Progress) GetLogBytes() uint64 {
 		return x.LogBytes
 	}
 	return 0
+}
+
+func (x *Progress) GetClockRuns() []*metapb.ClockRun {
+	if x != nil {
+		return x.ClockRuns
+	}
+	return nil
 }
 
 // Export has some indexes at the timestamp of its manifest.
@@ -606,7 +615,7 @@ const file_internal_api_backup_continuous_archive_proto_rawDesc = "" +
 	"Definition\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\x06R\bstreamId\x12(\n" +
 	"\x10first_log_number\x18\x02 \x01(\x04R\x0efirstLogNumber\x12\x1c\n" +
-	"\tretention\x18\x03 \x01(\x03R\tretention\"\xa7\x01\n" +
+	"\tretention\x18\x03 \x01(\x03R\tretention\"\xdc\x01\n" +
 	"\bProgress\x12\x1d\n" +
 	"\n" +
 	"log_number\x18\x01 \x01(\x04R\tlogNumber\x12\x1b\n" +
@@ -614,7 +623,9 @@ const file_internal_api_backup_continuous_archive_proto_rawDesc = "" +
 	"\vchain_start\x18\x03 \x01(\x04R\n" +
 	"chainStart\x12!\n" +
 	"\felapsed_time\x18\x04 \x01(\x03R\velapsedTime\x12\x1b\n" +
-	"\tlog_bytes\x18\x05 \x01(\x04R\blogBytes\"u\n" +
+	"\tlog_bytes\x18\x05 \x01(\x04R\blogBytes\x123\n" +
+	"\n" +
+	"clock_runs\x18\x06 \x03(\v2\x14.ordex.meta.ClockRunR\tclockRuns\"u\n" +
 	"\x06Export\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12\x1b\n" +
 	"\tindex_ids\x18\x02 \x03(\rR\bindexIds\x120\n" +
@@ -678,26 +689,28 @@ var file_internal_api_backup_continuous_archive_proto_goTypes = []any{
 	(*Standby)(nil),               // 6: ordex.continuous.Standby
 	(*Owner)(nil),                 // 7: ordex.continuous.Owner
 	nil,                           // 8: ordex.continuous.Base.CountersEntry
-	(*bulkpb.Manifest)(nil),       // 9: ordex.bulk.Manifest
-	(*metapb.CatalogEdit)(nil),    // 10: ordex.meta.CatalogEdit
-	(*metapb.ChangeInterval)(nil), // 11: ordex.meta.ChangeInterval
+	(*metapb.ClockRun)(nil),       // 9: ordex.meta.ClockRun
+	(*bulkpb.Manifest)(nil),       // 10: ordex.bulk.Manifest
+	(*metapb.CatalogEdit)(nil),    // 11: ordex.meta.CatalogEdit
+	(*metapb.ChangeInterval)(nil), // 12: ordex.meta.ChangeInterval
 }
 var file_internal_api_backup_continuous_archive_proto_depIdxs = []int32{
-	9,  // 0: ordex.continuous.Export.manifest:type_name -> ordex.bulk.Manifest
-	1,  // 1: ordex.continuous.Base.progress:type_name -> ordex.continuous.Progress
-	2,  // 2: ordex.continuous.Base.export:type_name -> ordex.continuous.Export
-	10, // 3: ordex.continuous.Base.catalog:type_name -> ordex.meta.CatalogEdit
-	8,  // 4: ordex.continuous.Base.counters:type_name -> ordex.continuous.Base.CountersEntry
-	1,  // 5: ordex.continuous.LogFile.progress:type_name -> ordex.continuous.Progress
-	11, // 6: ordex.continuous.LogFile.interval:type_name -> ordex.meta.ChangeInterval
-	2,  // 7: ordex.continuous.LogFile.exports:type_name -> ordex.continuous.Export
-	5,  // 8: ordex.continuous.LogFile.block:type_name -> ordex.continuous.Block
-	1,  // 9: ordex.continuous.Standby.base_progress:type_name -> ordex.continuous.Progress
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 0: ordex.continuous.Progress.clock_runs:type_name -> ordex.meta.ClockRun
+	10, // 1: ordex.continuous.Export.manifest:type_name -> ordex.bulk.Manifest
+	1,  // 2: ordex.continuous.Base.progress:type_name -> ordex.continuous.Progress
+	2,  // 3: ordex.continuous.Base.export:type_name -> ordex.continuous.Export
+	11, // 4: ordex.continuous.Base.catalog:type_name -> ordex.meta.CatalogEdit
+	8,  // 5: ordex.continuous.Base.counters:type_name -> ordex.continuous.Base.CountersEntry
+	1,  // 6: ordex.continuous.LogFile.progress:type_name -> ordex.continuous.Progress
+	12, // 7: ordex.continuous.LogFile.interval:type_name -> ordex.meta.ChangeInterval
+	2,  // 8: ordex.continuous.LogFile.exports:type_name -> ordex.continuous.Export
+	5,  // 9: ordex.continuous.LogFile.block:type_name -> ordex.continuous.Block
+	1,  // 10: ordex.continuous.Standby.base_progress:type_name -> ordex.continuous.Progress
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_backup_continuous_archive_proto_init() }

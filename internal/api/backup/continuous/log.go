@@ -31,10 +31,19 @@ func (a *Archive) ReadLog(ctx context.Context, number uint64) (*LogFile, error) 
 	return file, nil
 }
 
-// FindLastLogNumber returns the highest number that is known to have been written, or 0.
-func (a *Archive) FindLastLogNumber(ctx context.Context) (uint64, error) {
+// readHead returns an empty Progress if the file is missing or damaged.
+func (a *Archive) readHead(ctx context.Context) (*Progress, error) {
 	head := &Progress{}
 	if err := a.readFile(ctx, headName, head); err != nil && !IsDamage(err) {
+		return nil, err
+	}
+	return head, nil
+}
+
+// FindLastLogNumber returns the highest number that is known to have been written, or 0.
+func (a *Archive) FindLastLogNumber(ctx context.Context) (uint64, error) {
+	head, err := a.readHead(ctx)
+	if err != nil {
 		return 0, err
 	}
 	shards, err := a.listEntries(ctx, logDirectory)

@@ -9,6 +9,12 @@ import (
 // TimeRange is a period in which every time is restorable.
 type TimeRange struct{ Start, End int64 }
 
+// loggedRange is the period of some log files, whatever the clock did within it.
+type loggedRange struct {
+	TimeRange
+	firstLogNumber, lastLogNumber uint64
+}
+
 // ListRanges returns the restorable periods, oldest first. It notices a missing log file, but verifies only a few.
 func (a *Archive) ListRanges(ctx context.Context) ([]TimeRange, error) {
 	bases, _, err := a.ListBases(ctx)
@@ -19,6 +25,18 @@ func (a *Archive) ListRanges(ctx context.Context) ([]TimeRange, error) {
 }
 
 func (a *Archive) listRanges(ctx context.Context, bases []*Base) (ranges []TimeRange, err error) {
+	periods, err := a.listLoggedRanges(ctx, bases)
+	if err != nil {
+		return nil, err
+	}
+	runs, err := a.readClockRuns(ctx)
+	for _, period := range periods {
+		ranges = append(ranges, selectPassedTimes(period, runs)...)
+	}
+	return ranges, err
+}
+
+func (a *Archive) listLoggedRanges(ctx context.Context, bases []*Base) (ranges []loggedRange, err error) {
 	numbers, err := a.listLogNumbers(ctx)
 	var previous *Progress
 	for _, base := range bases {
@@ -41,9 +59,9 @@ func (a *Archive) listRanges(ctx context.Context, bases []*Base) (ranges []TimeR
 			return false
 		})
 		if previous.GetChainStart() != base.Progress.ChainStart || previous.LogNumber <= base.Progress.LogNumber || !isReached {
-			ranges = append(ranges, TimeRange{Start: base.Time})
+			ranges = append(ranges, loggedRange{TimeRange: TimeRange{Start: base.Time}, firstLogNumber: base.Progress.LogNumber + 1})
 		}
-		ranges[len(ranges)-1].End, previous = endTime, last
+		ranges[len(ranges)-1].End, ranges[len(ranges)-1].lastLogNumber, previous = endTime, last.LogNumber, last
 	}
 	return ranges, err
 }

@@ -3,6 +3,7 @@ package continuous
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -109,6 +110,14 @@ func (a *Archive) PlanTime(ctx context.Context, targetTime int64) (*Plan, error)
 	bases, err := a.listRequiredBases(ctx)
 	if err != nil {
 		return nil, err
+	}
+	runs, err := a.readClockRuns(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if overlap := runs.FindOverlap(targetTime); overlap != nil {
+		return nil, a.newTimeError(targetTime, fmt.Sprintf("the clock was set back, and has passed the times from %s to %s more than once",
+			FormatTime(overlap.StartTime+1), FormatTime(overlap.EndTime)))
 	}
 	base := a.selectSearchStart(ctx, bases, targetTime)
 	if base == nil {

@@ -64,6 +64,8 @@ func (c *Client) findPastState(ctx context.Context, state pastState) (*pastState
 	switch {
 	case err != nil:
 		return nil, route.ConvertMetaError(ctx, err)
+	case reply.IsAmbiguous:
+		return nil, sqlerror.Newf(pgerrcode.SnapshotTooOld, "ordex.read_time %s is ambiguous: meta's clock was set back, and has passed it more than once", formatTime(state.readTime))
 	case reply.Timestamp == 0 && state.readTime.UnixMicro() > reply.CurrentTime:
 		return nil, sqlerror.Newf(pgerrcode.InvalidParameterValue, "ordex.read_time %s is in the future: meta's clock reads %s",
 			formatTime(state.readTime), formatTime(time.UnixMicro(reply.CurrentTime)))

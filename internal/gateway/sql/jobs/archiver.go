@@ -20,6 +20,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/gateway/bulk"
 	"ordex.invalid/ordex.git/internal/gateway/changelog"
@@ -177,6 +178,10 @@ func (a *archiver) writeLogFile(ctx context.Context) (*continuous.LogFile, error
 	progress.ElapsedTime = time.Since(a.originTime).Microseconds()
 	if interval.After != a.last.Interval.GetThrough() {
 		progress.ChainStart = progress.LogNumber
+	}
+	// Below that version, the samples of a steady clock are not in order.
+	if a.client.Node.GetClusterVersion() >= version.Correctness {
+		progress.RecordClock(interval)
 	}
 	writer := a.archive.NewLogWriter(ctx, &continuous.LogFile{
 		Progress: progress, Interval: interval, PrecedesFirstBase: !a.hasBase.Load(), AwaitsBase: a.baseChainStart.Load() != progress.ChainStart,

@@ -1,0 +1,54 @@
+package commitclock
+
+import (
+	"time"
+
+	"ordex.invalid/ordex.git/internal/api/metapb"
+)
+
+// MaxIgnoredStep is the largest step back that is taken for the imprecision of the clock.
+const MaxIgnoredStep = 10 * time.Millisecond
+
+// Runs are the periods that a clock has passed, in the order in which it did.
+type Runs []*metapb.ClockRun
+
+// Add takes the time of the next sample, which is in the log file with logNumber.
+func (r *Runs) Add(sampleTime int64, logNumber uint64) {
+	if runs := *r; len(runs) > 0 {
+		last := runs[len(runs)-1]
+		if gap := sampleTime - last.EndTime; gap >= -MaxIgnoredStep.Microseconds() && gap <= maxRegularGap {
+			last.EndTime = max(last.EndTime, sampleTime)
+			return
+		}
+	}
+	r.Begin(sampleTime, logNumber)
+}
+
+// Begin is Add for a sample that does not continue the earlier ones.
+func (r *Runs) Begin(sampleTime int64, logNumber uint64) {
+	*r = append(*r, &metapb.ClockRun{StartTime: sampleTime, EndTime: sampleTime, FirstLogNumber: logNumber})
+}
+
+// AddChunks is Add for all samples of chunks.
+func (r *Runs) AddChunks(chunks []*metapb.ClockChunk, logNumber uint64) {
+	for _, chunk := range chunks {
+		for index := range chunk.TimeOffsets {
+			r.Add(GetSample(chunk, index).Time, logNumber)
+		}
+	}
+}
+
+// FindOverlap returns a period around targetTime that the clock has passed more than once, or nil. Such a time names no single state.
+func (r Runs) FindOverlap(targetTime int64) *metapb.ClockRun {
+	var first *metapb.ClockRun
+	for _, run := range r {
+		if targetTime <= run.StartTime || targetTime > run.EndTime {
+			continue
+		}
+		if first != nil {
+			return &metapb.ClockRun{StartTime: max(first.StartTime, run.StartTime), EndTime: min(first.EndTime, run.EndTime)}
+		}
+		first = run
+	}
+	return nil
+}
