@@ -175,3 +175,25 @@ func TestRecoveryRepeatsNoSequenceValue(t *testing.T) {
 		})
 	}
 }
+
+func TestTransactionFromBeforeAPromotionStaysReadOnly(t *testing.T) {
+	runArchiveTest(t, day, func(primary *archiveTest) {
+		t, standby := primary.t, primary.startStandby()
+		var sessions []*shop
+		for _, sql := range []string{"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t", "BEGIN"} {
+			sessions = append(sessions, (&shop{cluster: standby.cluster, t: t}).connect(0))
+			sessions[len(sessions)-1].execute("%s; SAVEPOINT start", sql)
+		}
+		expected := primary.insertRow()
+		standby.waitForReplay()
+		require.NoError(t, standby.admin.Promote(t.Context(), false))
+		for _, client := range sessions {
+			for _, sql := range []string{"ALTER TABLE t ALTER n TYPE numeric", "CREATE INDEX ON t (n)", "DELETE FROM t", "SELECT nextval('t_id_seq')"} {
+				_, err := client.session.send(simpleQuery, "ROLLBACK TO start; "+sql)
+				require.True(t, sqlerror.HasCode(err, pgerrcode.ReadOnlySQLTransaction), "%s: %v", sql, err)
+			}
+			client.execute("ROLLBACK; BEGIN; UPDATE t SET n = n; COMMIT")
+		}
+		require.Equal(t, expected.rows, standby.summarize("t"))
+	})
+}

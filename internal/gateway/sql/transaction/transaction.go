@@ -76,6 +76,8 @@ type Transaction struct {
 	externalID uint64
 	// startTime is the value of now(), or 0 before the first statement.
 	startTime int64
+	// hasBegunOnStandby reports that BEGIN preceded the promotion of the cluster.
+	hasBegunOnStandby bool
 	// endedCount counts the session's earlier transactions.
 	endedCount uint64
 	// schema is the catalog of the snapshot, with the transaction's changes. It is nil without a snapshot.
@@ -156,7 +158,17 @@ func (t *Transaction) setStatus(status Status) {
 }
 
 // BeginBlock makes the transaction last until Commit or Rollback.
-func (t *Transaction) BeginBlock() { t.setStatus(StatusInBlock) }
+func (t *Transaction) BeginBlock() {
+	t.hasBegunOnStandby = t.isOnStandby()
+	t.setStatus(StatusInBlock)
+}
+
+// isOnStandby also holds after a promotion, for a transaction that began before it. Meta has no record of the tables
+// that the replay wrote, so it could not refuse a schema change that relies on an earlier snapshot.
+func (t *Transaction) isOnStandby() bool {
+	return t.hasBegunOnStandby || t.services.Client.IsStandby() ||
+		t.HasSnapshot() && !t.isTentative && !t.isReadingPast() && t.reader.Snapshot().Catalog.GetSettings().IsStandby
+}
 
 // Rollback discards the transaction.
 func (t *Transaction) Rollback() { t.end(false) }
@@ -218,7 +230,7 @@ func (t *Transaction) end(isCommitted bool) {
 	t.settings.EndTransaction(isCommitted)
 	t.startTime, t.savepoints, t.countedSchema = 0, nil, nil
 	t.endedCount++
-	t.externalID = 0
+	t.externalID, t.hasBegunOnStandby = 0, false
 	t.effects.foreignKeys, t.awaitedPauses = foreignkey.Queue{}, nil
 	t.setStatus(StatusIdle)
 }
