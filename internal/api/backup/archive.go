@@ -81,6 +81,17 @@ func Open(ctx context.Context, address string) (*Archive, error) {
 	return a, a.convertError(err, markerName)
 }
 
+// CheckExclusiveCreation fails unless the location refuses to create a file that exists, which keeps two writers of a log apart.
+func (a *Archive) CheckExclusiveCreation(ctx context.Context) error {
+	switch err := a.files.Create(ctx, markerName, []byte(markerContent)); {
+	case errors.Is(err, fs.ErrExist):
+		return nil
+	case err != nil:
+		return a.convertError(err, markerName)
+	}
+	return sqlerror.Newf(pgerrcode.FeatureNotSupported, "the server of %s ignores the header If-None-Match, which a continuous backup needs", a.address)
+}
+
 func (a *Archive) convertError(err error, name string) error {
 	return ConvertFileError(err, a.address+"/"+name)
 }

@@ -100,10 +100,27 @@ func (b *bucket) openKey(ctx context.Context, key string) (io.ReadSeekCloser, in
 		return nil, 0, err
 	}
 	reader := &objectReader{ctx: ctx, bucket: b, key: key, etag: info.ETag}
-	return struct {
-		io.ReadSeeker
-		io.Closer
-	}{io.NewSectionReader(reader, 0, info.Size), reader}, info.Size, nil
+	return reader.newFile(info.Size), info.Size, nil
+}
+
+// openToRead takes the size and the content from one response, so that they belong to one version.
+func (b *bucket) openToRead(ctx context.Context, name string) (io.ReadSeekCloser, int64, error) {
+	reader := &objectReader{ctx: ctx, bucket: b, key: b.getKey(name)}
+	var info minio.ObjectInfo
+	err := b.runRequest(ctx, reader.key, func() (err error) {
+		reader.body, info, _, err = b.client.GetObject(ctx, b.name, reader.key, minio.GetObjectOptions{})
+		return err
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	if info.Size < 0 {
+		// A proxy has removed Content-Length.
+		_ = reader.Close()
+		return b.Open(ctx, name)
+	}
+	reader.etag = info.ETag
+	return reader.newFile(info.Size), info.Size, nil
 }
 
 func (b *bucket) Write(ctx context.Context, name string, content []byte) error {

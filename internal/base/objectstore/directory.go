@@ -24,6 +24,10 @@ func (d directory) Open(_ context.Context, name string) (io.ReadSeekCloser, int6
 	return openLocalFile(d.getPath(name))
 }
 
+func (d directory) openToRead(ctx context.Context, name string) (io.ReadSeekCloser, int64, error) {
+	return d.Open(ctx, name)
+}
+
 func openLocalFile(path string) (io.ReadSeekCloser, int64, error) {
 	file, err := os.Open(path)
 	if err != nil {

@@ -26,6 +26,13 @@ type objectReader struct {
 	bodyOffset int64
 }
 
+func (r *objectReader) newFile(sizeBytes int64) io.ReadSeekCloser {
+	return struct {
+		io.ReadSeeker
+		io.Closer
+	}{io.NewSectionReader(r, 0, sizeBytes), r}
+}
+
 // ReadAt fills buffer, which must not extend beyond the end of the object.
 func (r *objectReader) ReadAt(buffer []byte, offset int64) (filledBytes int, err error) {
 	for err == nil && filledBytes < len(buffer) {

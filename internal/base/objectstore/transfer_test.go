@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -184,4 +186,30 @@ func TestOpenFileDropsNoPartOfItsAddress(t *testing.T) {
 		_, _, err = OpenFile(t.Context(), "s3://exports/orders.csv")
 		require.ErrorContains(t, err, "AWS_ENDPOINT_URL")
 	}
+}
+
+func TestReadOfAnObjectThatEachRequestFindsReplaced(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int64
+	location := startMockBucket(t, "shop", func(writer http.ResponseWriter, request *http.Request) {
+		content := strings.Repeat("x", int(requestCount.Add(1)))
+		writer.Header().Set("ETag", strconv.Quote(content))
+		http.ServeContent(writer, request, "", time.Unix(1, 0), strings.NewReader(content))
+	})
+	content, err := Read(t.Context(), location, "head", nil)
+	require.NoError(t, err)
+	require.Equal(t, "x", string(content))
+}
+
+func TestCreateIsRepeatedAfterAConflict(t *testing.T) {
+	t.Parallel()
+	var hasConflicted atomic.Bool
+	location := startMockBucket(t, "shop", func(writer http.ResponseWriter, _ *http.Request) {
+		if hasConflicted.Swap(true) {
+			http.Error(writer, "<Error><Code>PreconditionFailed</Code></Error>", http.StatusPreconditionFailed)
+		} else {
+			http.Error(writer, "<Error><Code>ConditionalRequestConflict</Code></Error>", http.StatusConflict)
+		}
+	})
+	require.ErrorIs(t, location.Create(t.Context(), "file", nil), fs.ErrExist)
 }

@@ -24,6 +24,9 @@ const (
 // corruptedUploadCodes are S3's errors for a request body that was changed or interrupted in transit.
 var corruptedUploadCodes = []string{"BadDigest", "XAmzContentSHA256Mismatch", "IncompleteBody", "RequestTimeout"}
 
+// conflictCodes are S3's errors, with status 409, for a write that overlapped with another of the same key.
+var conflictCodes = []string{"ConditionalRequestConflict", "OperationAborted"}
+
 // transport holds the connections to the endpoint, and repeats failed requests.
 type transport struct {
 	connections  *http.Transport
@@ -63,7 +66,7 @@ func (t *transport) isTransient(err error) bool {
 	}
 	return response.StatusCode >= http.StatusInternalServerError && response.StatusCode != http.StatusNotImplemented ||
 		response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusRequestTimeout ||
-		slices.Contains(corruptedUploadCodes, response.Code)
+		slices.Contains(corruptedUploadCodes, response.Code) || slices.Contains(conflictCodes, response.Code)
 }
 
 // retryRequest repeats sendRequest after transient errors. The client's own retries end after about a second.

@@ -2,6 +2,11 @@ package backup
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
 	"sync"
 	"testing"
 	"time"
@@ -82,4 +87,23 @@ func TestContinuousBackupUndoesADeletionAndOutlivesItsCluster(t *testing.T) {
 	require.Empty(t, warnings)
 	_, err = StopContinuous(t.Context(), options)
 	require.Equal(t, pgerrcode.UndefinedObject, sqltest.GetCode(err))
+}
+
+func TestContinuousBackupRefusesAServerWithoutConditionalWrites(t *testing.T) {
+	bucketURL, _ := clustertest.StartS3(t)
+	endpoint, err := url.Parse(os.Getenv("AWS_ENDPOINT_URL_S3"))
+	require.NoError(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(endpoint)
+	proxy.ModifyResponse = func(response *http.Response) error {
+		if response.StatusCode == http.StatusPreconditionFailed {
+			response.StatusCode = http.StatusOK
+		}
+		return nil
+	}
+	server := httptest.NewServer(proxy)
+	t.Cleanup(server.Close)
+	t.Setenv("AWS_ENDPOINT_URL_S3", server.URL)
+	source := clustertest.Start(t, cluster.Options{MetaCount: 1, CoreCount: 2})
+	_, err = StartContinuous(t.Context(), Options{DSN: source.DSNs[0], Location: bucketURL + "/shop"}, time.Hour)
+	require.ErrorContains(t, err, "If-None-Match")
 }

@@ -76,6 +76,13 @@ func (m *Manager) loadArchiveDefinition(ctx context.Context, archive *continuous
 	if slot, err := m.findSlot(ctx, location); slot != nil || err != nil {
 		return definition, false, cmp.Or(err, proto.Unmarshal(slot.GetDefinition(), definition))
 	}
+	backups, err := backup.Open(ctx, location)
+	if err == nil {
+		err = backups.CheckExclusiveCreation(ctx)
+	}
+	if err != nil {
+		return nil, false, err
+	}
 	definition.StreamId = rand.Uint64()
 	definition.FirstLogNumber, err = m.takeArchive(ctx, archive, definition.StreamId)
 	return definition, true, err
