@@ -8,4 +8,5 @@ type ForeignKey struct {
 	// Definition is the SQL that follows ADD CONSTRAINT and the name.
 	Definition string `json:"definition"`
 	IsNotValid bool   `json:"is_not_valid"`
+	Comment    string `json:"comment,omitempty"`
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -69,7 +70,7 @@ func Restore(ctx context.Context, options Options, selection Selection) (Result,
 	for _, key := range result.omittedKeys {
 		// With the key, a copy would block or follow the deletions of its parent.
 		reason := "the table has a new name"
-		if selection.NewTableName == "" {
+		if slices.Contains([]string{"", key.TableName[1], strings.Join(key.TableName, ".")}, selection.NewTableName) {
 			keyErr := addForeignKey(ctx, options.DSN, key)
 			if code := sqlclient.GetSQLState(keyErr); code != pgerrcode.UndefinedTable && code != pgerrcode.InvalidSchemaName {
 				err = errors.Join(err, keyErr)
@@ -88,6 +89,9 @@ func addForeignKey(ctx context.Context, dsn string, key archive.ForeignKey) erro
 	statements := []string{prefix + " ADD CONSTRAINT " + name + " " + key.Definition}
 	if !key.IsNotValid {
 		statements = []string{statements[0] + " NOT VALID", prefix + " VALIDATE CONSTRAINT " + name}
+	}
+	if key.Comment != "" {
+		statements = slices.Insert(statements, 1, "COMMENT ON CONSTRAINT "+name+" ON "+pgx.Identifier(key.TableName).Sanitize()+" IS "+sqlclient.QuoteText(key.Comment))
 	}
 	// Only dump mode accepts every key of an earlier release.
 	statements = append([]string{"SET " + catalog.DumpModeSetting + " = on"}, statements...)

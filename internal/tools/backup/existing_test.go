@@ -117,3 +117,20 @@ func TestRenamedTableKeepsDefinitionsWithQualifiedColumns(t *testing.T) {
 	client.Expect("INSERT INTO copies VALUES (-1)", "ERROR 23514")
 	client.Expect("SELECT count(*) FROM pg_indexes WHERE tablename = 'copies' AND indexdef LIKE '%orders%'", "0")
 }
+
+func TestRestoredTableKeepsItsConstraintsAndAdvancesAnUnusedSequence(t *testing.T) {
+	t.Parallel()
+	client, options := backUpNewCluster(t, `CREATE SEQUENCE ids START 1000; CREATE TABLE customers (id int PRIMARY KEY);
+		CREATE TABLE staging (id bigint PRIMARY KEY DEFAULT nextval('ids'), code int CONSTRAINT staging_code UNIQUE CONSTRAINT buyer REFERENCES customers, CONSTRAINT orders_code CHECK (code > 0));
+		COMMENT ON CONSTRAINT buyer ON staging IS 'who''s paying'`)
+	const constraintQuery = "SELECT conname, obj_description(oid, 'pg_constraint') FROM pg_constraint WHERE conrelid = 'staging'::regclass ORDER BY 1"
+	expected := client.MustRun(constraintQuery)
+	client.MustRun("DROP TABLE staging; DROP SEQUENCE ids; CREATE SEQUENCE ids")
+	for _, name := range []string{"public.staging", "orders"} {
+		_, err := Restore(t.Context(), options, Selection{TableName: "staging", NewTableName: name})
+		require.NoError(t, err)
+	}
+	client.Expect(constraintQuery, expected)
+	client.Expect("SELECT count(*) - count(DISTINCT conname) FROM pg_constraint WHERE conrelid = 'orders'::regclass", "0")
+	client.Expect("SELECT nextval('ids')", "1000")
+}

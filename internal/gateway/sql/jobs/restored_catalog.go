@@ -82,10 +82,10 @@ func selectRestoredEntries(manifest *bulkpb.Manifest, tableName, newTableName st
 		reference.Parent, _ = saved.GetTable(key.ParentName)
 		restored.omittedKeys = append(restored.omittedKeys, backup.ForeignKey{
 			TableName: []string{table.GetSchemaName(), table.Name}, Name: key.Name, Definition: reference.FormatConstraint(saved), IsNotValid: key.IsNotValid,
+			Comment: key.Comment,
 		})
 	}
-	if newTableName != "" {
-		restored.isRenamed = newTableName != table.Name
+	if restored.isRenamed = newTableName != "" && newTableName != table.Name; restored.isRenamed {
 		renameRestoredTable(table, newTableName)
 	}
 	return restored, nil
@@ -124,7 +124,9 @@ func decodeManifest(manifest *bulkpb.Manifest) (*catalog.Catalog, error) {
 // renameRestoredTable also renames the indexes and sequences, so that the table can exist beside the original.
 func renameRestoredTable(table *catalog.Table, name string) {
 	const maxSuffixBytes = catalog.MaxNameBytes / 2
-	isTaken := func(candidate string) bool { return candidate == name || table.FindIndex(candidate) != nil }
+	isTaken := func(candidate string) bool {
+		return candidate == name || table.FindIndex(candidate) != nil || table.HasConstraintName(candidate)
+	}
 	for _, index := range table.Indexes {
 		suffix := strings.TrimPrefix(index.Name, table.Name+"_")
 		index.Name = ddl.ChooseName([]string{name}, strings.ToValidUTF8(suffix[max(len(suffix)-maxSuffixBytes, 0):], ""), isTaken)

@@ -148,13 +148,15 @@ func (r *restoredCatalog) reserveReusedObjects(ctx context.Context, transaction 
 
 // advanceToSavedSequence returns the definition with which current gives no value that saved, from a backup, has passed.
 func advanceToSavedSequence(ctx context.Context, transaction *ddl.Transaction, current, saved *catalog.Sequence) (*catalog.Sequence, error) {
-	isUnused := !saved.SkipsFirst && saved.First == saved.Start
-	if isUnused || current.Cycles || (current.Increment > 0) != (saved.Increment > 0) {
+	if current.Cycles || (current.Increment > 0) != (saved.Increment > 0) {
 		return current, nil
 	}
 	last := saved.First
 	if !saved.SkipsFirst {
-		last -= int64(cmp.Compare(saved.Increment, 0))
+		if last -= int64(cmp.Compare(saved.Increment, 0)); (last < saved.First) != (saved.Increment > 0) {
+			// No bigint precedes the first value.
+			return current, nil
+		}
 	}
 	return transaction.AdvanceSequence(ctx, current, last)
 }
