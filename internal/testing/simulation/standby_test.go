@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgerrcode"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -195,5 +196,34 @@ func TestTransactionFromBeforeAPromotionStaysReadOnly(t *testing.T) {
 			client.execute("ROLLBACK; BEGIN; UPDATE t SET n = n; COMMIT")
 		}
 		require.Equal(t, expected.rows, standby.summarize("t"))
+	})
+}
+
+// readStandbyLag returns the metric of location, or -1.
+func readStandbyLag(t *testing.T, location string) float64 {
+	families, err := prometheus.DefaultGatherer.Gather()
+	require.NoError(t, err)
+	for _, family := range families {
+		for _, series := range family.Metric {
+			if family.GetName() == "ordex_standby_lag_seconds" && series.Label[0].GetValue() == location {
+				return series.Gauge.GetValue()
+			}
+		}
+	}
+	return -1
+}
+
+func TestStandbyExportsItsLagUntilThePromotion(t *testing.T) {
+	runArchiveTest(t, day, func(primary *archiveTest) {
+		t, standby := primary.t, primary.startStandby()
+		time.Sleep(15 * time.Second)
+		require.InDelta(t, 5, readStandbyLag(t, primary.location), 5)
+		primary.stopArchiving()
+		primary.query(primary.getStartSQL())
+		time.Sleep(20 * time.Second)
+		require.Greater(t, readStandbyLag(t, primary.location), 20.0)
+		require.NoError(t, standby.admin.Promote(t.Context(), true))
+		time.Sleep(3 * time.Second)
+		require.Negative(t, readStandbyLag(t, primary.location))
 	})
 }

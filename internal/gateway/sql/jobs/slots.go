@@ -26,11 +26,16 @@ func (m *Manager) RunArchiving(ctx context.Context) {
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
 	var watchedNames sync.Map
-	for ctx.Err() == nil {
+	// A cluster is a standby at most once.
+	for exportsLag := false; ctx.Err() == nil; {
 		slots, _ := m.changes.ListSlots(ctx)
 		for _, slot := range slots {
 			if _, isWatched := watchedNames.Load(slot.Name); !isWatched && slot.Kind != metapb.SlotKind_SLOT_KIND_UNSPECIFIED && !slot.IsLogical() {
 				watchedNames.Store(slot.Name, nil)
+				if slot.Kind == metapb.SlotKind_SLOT_KIND_STANDBY && !exportsLag {
+					exportsLag = true
+					watchers.Go(func() { m.exportStandbyLag(ctx, slot.Name) })
+				}
 				watchers.Go(func() {
 					defer watchedNames.Delete(slot.Name)
 					m.watchSlot(ctx, slot)

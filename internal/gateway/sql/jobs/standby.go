@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgerrcode"
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
@@ -26,10 +24,6 @@ const (
 	followPollInterval         = logInterval / 10
 	concurrentCounterCallCount = 32
 )
-
-var standbyLag = promauto.NewGaugeVec(prometheus.GaugeOpts{
-	Name: "ordex_standby_lag_seconds", Help: "Age of the primary's state that the standby shows, on the gateway that follows the archive.",
-}, []string{"location"})
 
 // StartFollowing makes an empty cluster a standby of the continuous backup at location. It returns once the cluster has all that was archived before.
 func (m *Manager) StartFollowing(ctx context.Context, location string) error {
@@ -73,8 +67,7 @@ type follower struct {
 	definition *continuous.Standby
 	// logNumber exceeds the slot's progress after a file without changes, which needs no commit.
 	logNumber atomic.Uint64
-	// appliedTime is the primary's time of the last commit, and isHealthy reports that the follower has overcome any earlier problem.
-	appliedTime atomic.Int64
+	// isHealthy reports that the follower has overcome any earlier problem.
 	isHealthy   atomic.Bool
 	isPromoting atomic.Bool
 }
@@ -90,7 +83,6 @@ func (m *Manager) runFollower(ctx context.Context, slot changelog.Slot, observed
 		}
 		return m.completePromotion(ctx, observed.Name)
 	}
-	defer standbyLag.DeleteLabelValues(f.location)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
 		return sendSlotHeartbeats(ctx, func(ctx context.Context) error { return f.updateSlot(ctx, observed.Problem) })
@@ -107,9 +99,6 @@ func (m *Manager) runFollower(ctx context.Context, slot changelog.Slot, observed
 func (f *follower) updateSlot(ctx context.Context, problem string) error {
 	if f.isHealthy.Load() {
 		problem = ""
-	}
-	if appliedTime := f.appliedTime.Load(); appliedTime != 0 {
-		standbyLag.WithLabelValues(f.location).Set(time.Since(time.UnixMicro(appliedTime)).Seconds())
 	}
 	stored, err := f.slot.Update(ctx, 0, f.logNumber.Load(), problem)
 	f.isPromoting.Store(stored.GetState() == metapb.SlotPromoting)
