@@ -46,7 +46,7 @@ func TestStandbyFollowsItsPrimaryAndIsPromoted(t *testing.T) {
 	require.NoError(t, errors.Join(standbyCluster.Gateways[0].Start(), standbyCluster.WaitUntilReady(t.Context(), standbyCluster.Gateways...)))
 	standby := sqltest.Connect(t, target.DSN)
 	standby.Expect("SELECT pg_is_in_recovery(), current_setting('transaction_read_only')", "t|on")
-	for _, sql := range []string{"DELETE FROM items", "SELECT nextval('items_id_seq')", "SELECT * FROM items FOR UPDATE", "CREATE TABLE x (id int)", "CREATE ROLE x"} {
+	for _, sql := range []string{"DELETE FROM items", "SELECT nextval('items_id_seq')", "SELECT * FROM items FOR UPDATE", "CREATE TABLE x (id int)", "CREATE ROLE x", "SELECT; LOCK items"} {
 		require.Contains(t, standby.Run(sql), pgerrcode.ReadOnlySQLTransaction, sql)
 	}
 

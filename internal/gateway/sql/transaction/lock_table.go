@@ -25,6 +25,9 @@ func (t *Transaction) LockTables(ctx context.Context, node *pg.LockStmt) error {
 	}
 	// The parser numbers the modes as metapb.ObjectLockMode does.
 	request := objectlock.Request{Mode: metapb.ObjectLockMode(node.Mode), IsNowait: node.Nowait}
+	if request.Mode > metapb.ModeRowExclusive && t.services.Client.IsStandby() {
+		return sqlerror.New(pgerrcode.ReadOnlySQLTransaction, "cannot execute LOCK TABLE in a mode above ROW EXCLUSIVE on a standby")
+	}
 	for _, relation := range node.Relations {
 		if err := t.lockRelation(ctx, relation.GetRangeVar(), request); err != nil {
 			return err
