@@ -6,6 +6,7 @@
 - **Cause:** Only a commit record carried the preconditions of these locks, and a transaction that has prepared nothing has none.
 - **Fix:** Such a transaction has meta's leader check the same preconditions in a confirmed read. A commit record would cost a log entry,
   and a standby refuses it.
+  `pg_advisory_unlock_all()` after another query of the transaction checks too, since it leaves nothing for the commit to check.
 - **Test:** `TestTransactionWithoutWritesDoesNotCommitAfterLosingATableLock` and `TestLostAdvisoryLocksFailSchemaChangesAndImports` in
   `sql/transaction`.
 - **Cost:** One call to meta at the end of each transaction without writes whose session holds an advisory lock or one of `LOCK TABLE` (not

@@ -39,10 +39,7 @@ func (h functionHost) ReleaseAdvisoryLock(lock expr.AdvisoryLock) (wasHeld bool,
 }
 
 func (h functionHost) ReleaseAllAdvisoryLocks() error {
-	return h.transaction.ReleaseAdvisoryLocks(h.getContext(), func(locks *kv.AdvisoryLocks) error {
-		locks.UnlockAll()
-		return nil
-	})
+	return h.transaction.ReleaseAllAdvisoryLocks(h.getContext())
 }
 
 // CheckShortResult implements planner.LockTaker.

@@ -38,6 +38,18 @@ func (t *Transaction) ReleaseAdvisoryLocks(ctx context.Context, unlock func(*kv.
 	return err
 }
 
+// ReleaseAllAdvisoryLocks runs pg_advisory_unlock_all. It has no result, so it also fails if earlier statements of the transaction may have
+// run without the locks.
+func (t *Transaction) ReleaseAllAdvisoryLocks(ctx context.Context) error {
+	return t.ReleaseAdvisoryLocks(ctx, func(locks *kv.AdvisoryLocks) (err error) {
+		if !t.statement.isFirst {
+			err = locks.CheckNotLost(ctx)
+		}
+		locks.UnlockAll()
+		return err
+	})
+}
+
 // GuardCommits is kv.AdvisoryLocks.GuardCommits.
 func (t *Transaction) GuardCommits(ctx context.Context) context.Context {
 	if t.advisoryLocks == nil {

@@ -13,6 +13,8 @@ func TestLostAdvisoryLocksFailSchemaChangesAndImports(t *testing.T) {
 	c := sqltest.StartCluster(t)
 	holder, waiter := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
 	holder.MustRun("SELECT pg_advisory_lock(1), pg_advisory_lock(2)")
+	reader := sqltest.Connect(t, c.DSNs[0])
+	reader.MustRun("SELECT pg_advisory_lock(3)")
 	holder.MustRun("CREATE TABLE numbers (id int PRIMARY KEY, value int); CREATE SEQUENCE counter")
 	c.Gateways[0].Pause()
 	waiter.MustRun("SELECT pg_advisory_lock(1)")
@@ -28,6 +30,8 @@ func TestLostAdvisoryLocksFailSchemaChangesAndImports(t *testing.T) {
 	holder.Expect("BEGIN READ ONLY; SELECT 1; ROLLBACK", "BEGIN\n1\nROLLBACK")
 	holder.Expect("SELECT nextval('counter') < 500, pg_advisory_unlock(1)", "t|f")
 	holder.MustRun("SELECT pg_advisory_unlock_all()")
+	reader.Expect("SELECT count(*) FROM numbers; SELECT pg_advisory_unlock_all()", "0\nERROR 55000")
+	reader.Expect("SELECT 1", "1")
 	holder.MustRun("CREATE INDEX ON numbers (value)")
 }
 
