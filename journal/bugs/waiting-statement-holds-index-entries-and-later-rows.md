@@ -11,7 +11,8 @@
   rows. Other writes keep the order of keys, which spares them deadlocks. Beyond 16,384 locks the flush is sent index by index, with the
   unlocked entries last. A flush takes its sequence when it starts to send, since it may need several.
 - **Rejected:** The order of rows for every insert. An independent tester ran 24 upserts of the same 20 keys in random orders. They restarted
-  each other to end deadlocks, and 19 ran into a timeout of 20 s.
+  each other to end deadlocks, and 19 ran into a timeout of 20 s. Sorted upserts beside updates stalled in the same way, so the victim of
+  a deadlock goes on in the order of its keys.
 - **Test:** `TestWaitingStatementHoldsNoIndexEntryOrLaterRow` in `sql/transaction`.
 - **Cost:** A blocked flush of several requests adds an undo, and sends its writes twice. A locking query that is not deferred makes no lock
   calls unless it is blocked. Neither was timed.

@@ -79,6 +79,8 @@ func (t *Transaction) BeginStatement(statement Statement) {
 	if statement.IsPlainInsert && statement.IsLastOfSnapshot {
 		statement.readTimestamp = math.MaxUint64
 	}
+	// A deadlock shows that others use another order. That of the keys is the one on which all victims agree.
+	statement.IsOrdered = statement.IsOrdered && t.waiter.deadlockRestartCount == 0
 	statement.startTime = monotonic.Now()
 	t.statement, t.lockedRow, t.checkedLocks = statement, lockedRow{}, writeBuffer{}
 	t.beginRowReuse()

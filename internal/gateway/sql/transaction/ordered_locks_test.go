@@ -92,3 +92,16 @@ func TestWaitingStatementHoldsNoIndexEntryOrLaterRow(t *testing.T) {
 		})
 	}
 }
+
+func TestVictimOfADeadlockLocksInKeyOrder(t *testing.T) {
+	t.Parallel()
+	dsns := sqltest.StartCluster(t).DSNs
+	c := clientPair{sqltest.Connect(t, dsns[0]), sqltest.Connect(t, dsns[1]), sqltest.Connect(t, dsns[1]), t, dsns[1]}
+	c.first.MustRun("CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1), (2), (3)")
+	c.first.MustRun("BEGIN; SELECT FROM jobs WHERE id = 2 FOR UPDATE")
+	c.expectAfterWait(c.second, "SELECT id FROM jobs ORDER BY id DESC FOR UPDATE", "3\n2\n1", func() {
+		c.first.MustRun("SELECT FROM jobs WHERE id = 3 FOR UPDATE")
+		c.observer.WaitUntil("SELECT id FROM jobs FOR UPDATE SKIP LOCKED", "")
+		c.first.MustRun("COMMIT")
+	})
+}
