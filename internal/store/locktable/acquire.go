@@ -267,13 +267,14 @@ func (a *acquisition) convertToLock(write storepb.Write) {
 	})
 }
 
+// markRowGone also marks the lock of an earlier request of the statement, which a reply may have reported during its wait.
 func (a *acquisition) markRowGone(key []byte) {
 	a.table.mutex.Lock()
 	defer a.table.mutex.Unlock()
 	if locked := a.table.keys[string(key)]; locked != nil {
 		for index := range locked.locks {
 			held := &locked.locks[index]
-			held.isRowGone = held.isRowGone || held.owner == a.owner && held.sequence == a.Sequence
+			held.isRowGone = held.isRowGone || held.owner == a.owner
 		}
 	}
 }

@@ -379,3 +379,19 @@ func TestUndoOfALoggedLockIsAcknowledgedOnceItIsLogged(t *testing.T) {
 		f.acquire(newRequest(2, 1, storepb.Put, 1), codeOK)
 	})
 }
+
+func TestRestartKeepsNoLockOfADeletedRow(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		deletion := &storepb.PrepareRequest{Transaction: &storepb.Transaction{Id: 1, Snapshot: 1}, Sequence: 1, ReadTimestamp: 1}
+		deletion.Writes = storepb.AppendWrite(nil, storepb.Delete, newKey(1), nil)
+		f.ProposeLazily(mvcc.EncodeCommand(mvcc.CommandPrepare, deletion))
+		require.Equal(t, codeOK, f.applyLog().Code)
+		f.Release([]*storepb.Resolution{{TransactionId: 1, CommitTimestamp: 10}})
+		earlier, later, insert := newRequest(2, 1, storepb.Delete, 1), newRequest(2, 2, storepb.Delete, 1), newRequest(3, 1, storepb.Insert, 1)
+		earlier.ReadTimestamp, insert.ReadTimestamp = math.MaxUint64, math.MaxUint64
+		f.acquire(earlier, codeOK)
+		f.acquire(later, storepb.Code_CODE_CONFLICT)
+		f.undo(&storepb.UndoRequest{Transaction: later.Transaction, ThroughSequence: 2, KeepsLocks: true})
+		f.acquire(insert, codeOK)
+	})
+}
