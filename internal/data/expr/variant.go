@@ -21,6 +21,9 @@ const (
 // The variants of timezone are equal, but release 0.2 computed index keys with the zone rules of each machine.
 var namesWithVariants = strings.Fields("timezone lower upper initcap ~~* !~~* ~ !~ ~* !~* ^ power pow concat_ws")
 
+// correctedFunctions had wrong results for rare arguments in release 0.2, which LegacyVariant does not repeat.
+var correctedFunctions = strings.Fields("width_bucket ~ !~ ~* !~*")
+
 // HasVariants reports whether the Variant can affect a call of a function or operator.
 func HasVariants(name string, argumentCount int) bool {
 	return name == "date_trunc" && argumentCount == 3 || slices.Contains(namesWithVariants, name)
@@ -52,6 +55,18 @@ func getVariant(node Expr) (hasVariants, isLegacy bool) {
 		return node.IgnoreCase, node.IgnoreCase && node.IsLegacy
 	}
 	return false, false
+}
+
+// MayDifferFromLegacyResult reports whether release 0.2 may have computed a result of root that no Variant gives.
+func MayDifferFromLegacyResult(root Expr) bool {
+	return containsNode(root, func(node Expr) bool {
+		call, isCall := node.(*Call)
+		if !isCall {
+			return false
+		}
+		isCharCast := StripCast(call) != node && (call.Type().Kind == types.KindChar || call.Arguments[0].Type().Kind == types.KindChar)
+		return isCharCast || call.getZoneName() != nil || slices.Contains(correctedFunctions, call.function.name)
+	})
 }
 
 // ConvertToLegacyMapping returns the legacy variant of a call of lower or upper, and nil for any other node. The two

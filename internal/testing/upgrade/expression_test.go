@@ -1,7 +1,12 @@
 package upgrade
 
 import (
+	"fmt"
+	"strings"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/testing/clustertest"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
@@ -40,4 +45,28 @@ func TestStoredExpressionsKeepTheirResults(t *testing.T) {
 	for statement, expected := range expectedOutcomes {
 		client.Expect(statement, expected)
 	}
+}
+
+func TestIndexesWithCorrectedFunctionsAreRebuilt(t *testing.T) {
+	c := startReleasedCluster(t, clustertest.Version2Commit)
+	client := sqltest.Connect(t, c.DSNs[0])
+	lookups := []struct{ key, value, expectedCount string }{
+		{`(code::"char"::int)`, "53", "1"}, {"width_bucket(weight, 0, 1.5e-323, 3)", "2", "1"}, {"(code ~ '^5{01}$')", "true", "1"},
+	}
+	client.MustRun("CREATE TABLE samples (id int PRIMARY KEY, code text, weight float8)")
+	client.MustRun("INSERT INTO samples SELECT n, '7', -1 FROM generate_series(2, 2000) n; INSERT INTO samples VALUES (1, '5', 5e-324)")
+	for index, lookup := range lookups {
+		client.MustRun(fmt.Sprintf("CREATE INDEX samples_%d ON samples (%s)", index, lookup.key))
+	}
+	c.restartWithNewBinary()
+	client = sqltest.Connect(t, c.DSNs[0])
+	for index, lookup := range lookups {
+		query := fmt.Sprintf("SELECT count(*) FROM samples WHERE %s = %s", lookup.key, lookup.value)
+		require.Eventually(t, func() bool {
+			client.Expect(query, lookup.expectedCount)
+			return strings.Contains(client.Run("EXPLAIN "+query), fmt.Sprint("samples_", index))
+		}, 3*sqltest.Timeout, 200*time.Millisecond, query)
+		client.Expect(query, lookup.expectedCount)
+	}
+	runCommand(t, c.DataDirectory, c.newBinary, "admin", "check", "--data-dir", ".")
 }

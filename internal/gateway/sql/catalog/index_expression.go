@@ -79,9 +79,16 @@ func (i *Index) IsLegacy() bool {
 }
 
 // MayUseHostZone reports whether the entries of i can depend on the time zone of the machines that have written them.
-func (i *Index) MayUseHostZone() bool {
+func (i *Index) MayUseHostZone() bool { return i.hasComputation(expr.MayUseHostZone) }
+
+// MayHaveWrongEntries reports whether release 0.2 may have written entries of i that today's functions do not give.
+func (i *Index) MayHaveWrongEntries() bool {
+	return i.MayUseHostZone() || i.IsLegacy() && i.hasComputation(expr.MayDifferFromLegacyResult)
+}
+
+func (i *Index) hasComputation(isMatch func(expr.Expr) bool) bool {
 	computation := i.Layout.Computation
-	return computation != nil && (expr.MayUseHostZone(computation.Predicate) || slices.ContainsFunc(computation.Values, expr.MayUseHostZone))
+	return computation != nil && (isMatch(computation.Predicate) || slices.ContainsFunc(computation.Values, isMatch))
 }
 
 // ListColumnTypes returns the type of each of Columns.

@@ -63,11 +63,13 @@ func MigrateTable(table *catalog.Table) {
 		migrateExpression(table, &check.Expression)
 	}
 	for _, index := range table.Indexes {
+		// The legacy variant has the index rebuilt.
+		needsRebuild := index.MayHaveWrongEntries()
 		for _, expression := range index.ListExpressions() {
 			text := restoreNegativeScales(table.FormatExpression(expression.Definition), expression.Tree)
 			expression.Definition.Parts = catalog.NewPlainDefinition(text).Parts
 			migrateExpression(table, &expression.Definition)
-			if index.MayUseHostZone() {
+			if needsRebuild {
 				expression.Definition.Variant = expr.LegacyVariant
 			}
 		}

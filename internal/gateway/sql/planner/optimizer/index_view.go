@@ -64,7 +64,7 @@ func (g *joinGraph) adaptToIndex(facts *tableFacts, index *catalog.Index) (*tabl
 	if index.IsPlain() {
 		return facts, index
 	}
-	if index.MayUseHostZone() {
+	if index.MayHaveWrongEntries() {
 		return nil, nil
 	}
 	view, prover := g.getIndexView(facts.table, index), g.newProver()
