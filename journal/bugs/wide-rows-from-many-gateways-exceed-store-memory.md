@@ -19,6 +19,8 @@
   | Background steps wait for headroom | 138, 138, 147, 140, 140, 135, 145, 143 |
 
   With 32 gateways and 180 MiB, the first change alone gave 145 and 135.
+  One budget for all frames above 64 KiB was a regression, which an independent tester (a model) found: beside three gateways that sent 3 MB rows at 500 kB/s,
+  a fourth made 5 inserts of 600 kB in 15 s instead of about 80. Frames from 1.25 MiB got their own budget.
 - **Left:** A leader still buffers an append for each stalled follower, and a page that decodes to a wide row is charged only once it is decoded.
 - **Test:** `memory_test.go` in `base/transport`, `budget_test.go` in `store/widerows`, `TestLockOfWideSettledRowTakesTheBudget` in `store/reads`, and the restored tests in `testing/memorylimit`.
-- **Cost:** A store of 160 MiB receives one row of 4 MiB at a time from its gateways. A gateway that pauses within a wide row delays those of the others for up to 2 s.
+- **Cost:** A store of 160 MiB receives one row of 4 MiB at a time from its gateways. A gateway that pauses within a wide row delays those of the others for up to 2 s, and a slow one for its transfer.

@@ -38,8 +38,8 @@ type Config struct {
 	ProxyAddress string
 	// PeerTimeout is how long a peer may stay silent before its connection is closed.
 	PeerTimeout time.Duration
-	// BufferBytes, unless 0, bounds the large frames that the accepted connections of each class are receiving, and
-	// the replies that their peers have not read. One frame may exceed it.
+	// BufferBytes, unless 0, bounds the wide frames that the accepted connections of each class are receiving. Half of it bounds their
+	// other large frames, and the replies that their peers have not read. One frame may exceed each bound.
 	BufferBytes int64
 	// Versions defaults to version.Supported. Tests of upgrades set it.
 	Versions version.Range

@@ -48,7 +48,8 @@ type Conn struct {
 	isConnected atomic.Bool
 	flushes     wait.Coalescer
 	// The reader sets these while it waits in reserveInput, and from then until the frame is complete.
-	isAwaitingMemory, isReceivingReservedFrame atomic.Bool
+	isAwaitingMemory      atomic.Bool
+	incompleteFrameMemory atomic.Pointer[inputMemory]
 	// isAwaitingPeer is set by a write and cleared by any sign of life.
 	isAwaitingPeer atomic.Bool
 	hasProgressed  atomic.Bool

@@ -14,13 +14,16 @@ import (
 // backlogPollInterval separates the checks of a goroutine that waits for peers to read.
 const backlogPollInterval = 2 * time.Millisecond
 
+// wideFrameBytes is above the batches of the log and of bulk writes.
+const wideFrameBytes = 5 << 18
+
 var errPeerHoldsMemory = errors.New("the peer has stalled in a large transfer, whose memory other connections wait for")
 
 // nodeMemory applies Config.BufferBytes to the accepted connections of a node, however many they are.
 type nodeMemory struct {
 	limitBytes int64
-	// The classes do not wait for each other.
-	input [classCount]inputMemory
+	// The classes do not wait for each other, nor the usual frames for the wide ones, which take longest on a slow link.
+	input, wideInput [classCount]inputMemory
 	// backlogBytes is the sum of Conn.backlogBytes, and backlogWaiterCount counts the goroutines that wait for it to fall.
 	backlogBytes       atomic.Int64
 	backlogWaiterCount atomic.Int32
@@ -28,6 +31,7 @@ type nodeMemory struct {
 
 // inputMemory is for the frames above readBufferBytes.
 type inputMemory struct {
+	limitBytes  int64
 	frameBytes  *semaphore.Weighted
 	waiterCount atomic.Int32
 }
@@ -35,37 +39,53 @@ type inputMemory struct {
 func (m *nodeMemory) initialize(limitBytes int64) {
 	m.limitBytes = limitBytes
 	for class := range m.input {
-		m.input[class].frameBytes = semaphore.NewWeighted(limitBytes)
+		m.input[class].initialize(limitBytes / 2)
+		m.wideInput[class].initialize(limitBytes)
 	}
 }
 
-// reserveInput waits until the reader may buffer a frame of frameBytes, and returns what releaseInput takes. The sender is
-// meanwhile held back by TCP.
-func (c *Conn) reserveInput(frameBytes int) (reservedBytes int64, err error) {
+func (m *inputMemory) initialize(limitBytes int64) {
+	m.limitBytes, m.frameBytes = limitBytes, semaphore.NewWeighted(limitBytes)
+}
+
+// inputReservation covers one frame of frameBytes. The zero value is empty.
+type inputReservation struct {
+	memory     *inputMemory
+	frameBytes int
+}
+
+func (r inputReservation) getWeight() int64 { return min(int64(r.frameBytes), r.memory.limitBytes) }
+
+func (r inputReservation) release() {
+	if r.memory != nil {
+		r.memory.frameBytes.Release(r.getWeight())
+	}
+}
+
+// reserveInput waits until the reader may buffer a frame of frameBytes. The sender is meanwhile held back by TCP.
+func (c *Conn) reserveInput(frameBytes int) (_ inputReservation, err error) {
 	memory := &c.node.memory
 	if c.isDialer || memory.limitBytes == 0 || frameBytes <= readBufferBytes {
-		return 0, nil
+		return inputReservation{}, nil
 	}
 	input := &memory.input[c.class]
-	if reservedBytes = min(int64(frameBytes), memory.limitBytes); !input.frameBytes.TryAcquire(reservedBytes) {
+	if frameBytes >= wideFrameBytes {
+		input = &memory.wideInput[c.class]
+	}
+	reservation := inputReservation{input, frameBytes}
+	if !input.frameBytes.TryAcquire(reservation.getWeight()) {
 		input.waiterCount.Add(1)
 		c.isAwaitingMemory.Store(true)
-		err = input.frameBytes.Acquire(c.ctx, reservedBytes)
+		err = input.frameBytes.Acquire(c.ctx, reservation.getWeight())
 		c.isAwaitingMemory.Store(false)
 		input.waiterCount.Add(-1)
 	}
 	if err != nil {
-		return 0, err
+		return inputReservation{}, err
 	}
 	c.hasProgressed.Store(true)
-	c.isReceivingReservedFrame.Store(true)
-	return reservedBytes, nil
-}
-
-func (c *Conn) releaseInput(reservedBytes int64) {
-	if reservedBytes > 0 {
-		c.node.memory.input[c.class].frameBytes.Release(reservedBytes)
-	}
+	c.incompleteFrameMemory.Store(input)
+	return reservation, nil
 }
 
 // setBlockedBytes records the size of the write that waits for the peer, or 0.
@@ -149,7 +169,9 @@ func (c *Conn) checkHeldMemory() {
 	c.mutex.Lock()
 	isAwaited := c.backlogBytes > 0 && memory.backlogWaiterCount.Load() > 0
 	c.mutex.Unlock()
-	isAwaited = isAwaited || c.isReceivingReservedFrame.Load() && memory.input[c.class].waiterCount.Load() > 0
+	if input := c.incompleteFrameMemory.Load(); input != nil && input.waiterCount.Load() > 0 {
+		isAwaited = true
+	}
 	if !c.hasProgressed.Swap(false) && isAwaited {
 		silentPeers.Inc()
 		c.cancel(errPeerHoldsMemory)

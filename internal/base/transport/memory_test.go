@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const largeFrameBytes = 1 << 20
+const largeFrameBytes = 2 << 20
 
 func TestLargeFramesOfAllConnectionsShareOneBudget(t *testing.T) {
 	for _, config := range []Config{{}, newTLSConfig(t)} {
@@ -54,10 +54,13 @@ func TestStalledSenderLosesItsReservation(t *testing.T) {
 	sendRawCall(t, server, methodEcho, largeFrameBytes, largeFrameBytes/2)
 	require.Eventually(t, func() bool {
 		connections := server.listConnections()
-		return len(connections) == 1 && connections[0].isReceivingReservedFrame.Load()
+		return len(connections) == 1 && connections[0].incompleteFrameMemory.Load() != nil
 	}, waitTimeout, time.Millisecond)
 	stalled, peer := server.listConnections()[0], startNode(t, Config{}).GetPeer(server.Address(), ClassBulk)
-	_, err := peer.Call(t.Context(), methodEcho, make([]byte, largeFrameBytes))
+	_, err := peer.Call(t.Context(), methodEcho, make([]byte, wideFrameBytes/2))
+	require.NoError(t, err)
+	require.NoError(t, stalled.ctx.Err(), "a usual frame does not wait for a wide one")
+	_, err = peer.Call(t.Context(), methodEcho, make([]byte, largeFrameBytes))
 	require.NoError(t, err)
 	require.ErrorIs(t, context.Cause(stalled.ctx), errPeerHoldsMemory)
 }

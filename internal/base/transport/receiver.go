@@ -52,10 +52,9 @@ type receiver struct {
 	conn *Conn
 	// input holds an incomplete frame between reads, and is nil otherwise.
 	input *bytepool.Buffer
-	// If reservedBytes is not 0, input holds only a frame of reservedFrameBytes.
-	reservedBytes      int64
-	reservedFrameBytes int
-	handlers           []boundHandler
+	// Unless reservation is empty, input holds only its frame.
+	reservation inputReservation
+	handlers    []boundHandler
 	// needsFlush reports that the current burst may have appended frames.
 	needsFlush bool
 }
@@ -90,7 +89,7 @@ func (r *receiver) fillInput() error {
 	if r.input == nil {
 		r.input = bytepool.Acquire(readBufferBytes)
 	}
-	end := cmp.Or(r.reservedFrameBytes, cap(r.input.Data))
+	end := cmp.Or(r.reservation.frameBytes, cap(r.input.Data))
 	for data := r.input.Data; len(data) < end; data = r.input.Data {
 		count, err := r.conn.link.stream.Read(data[len(data):end])
 		if count > 0 {
@@ -102,7 +101,7 @@ func (r *receiver) fillInput() error {
 			return err
 		}
 	}
-	r.conn.isReceivingReservedFrame.Store(false)
+	r.conn.incompleteFrameMemory.Store(nil)
 	return nil
 }
 
@@ -120,13 +119,11 @@ func (r *receiver) handleInput() error {
 	if mayHaveReplies && !r.conn.isDialer {
 		r.conn.waitUntilWritable()
 	}
-	if len(rest) == 0 || r.reservedBytes != 0 {
+	if len(rest) == 0 || r.reservation.memory != nil {
 		return err
 	}
-	if r.reservedBytes, err = r.conn.reserveInput(len(rest) + missingBytes); err != nil {
+	if r.reservation, err = r.conn.reserveInput(len(rest) + missingBytes); err != nil {
 		return err
-	} else if r.reservedBytes != 0 {
-		r.reservedFrameBytes = len(rest) + missingBytes
 	}
 	r.input = r.input.Grow(missingBytes)
 	return nil
@@ -134,8 +131,8 @@ func (r *receiver) handleInput() error {
 
 func (r *receiver) releaseInput() {
 	r.input.Release()
-	r.conn.releaseInput(r.reservedBytes)
-	r.input, r.reservedBytes, r.reservedFrameBytes = nil, 0, 0
+	r.reservation.release()
+	r.input, r.reservation = nil, inputReservation{}
 }
 
 // dispatchFrames returns the incomplete frame at the end of data and how many bytes it lacks.
