@@ -145,9 +145,9 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "release_batch_out_of_order", path: "internal/gateway/exec/window.go",
-		old: "w.chunks = slices.Delete(w.chunks, 0, 1)",
-		new: `w.chunks = slices.Delete(w.chunks, 0, 1)
-			if len(w.chunks) > 2 { w.chunks[0], w.chunks[1] = w.chunks[1], w.chunks[0] }`,
+		old: "if len(w.chunks) > 0 && w.chunks[0].packed != nil {",
+		new: `if len(w.chunks) > 2 { w.chunks[0], w.chunks[1] = w.chunks[1], w.chunks[0] }
+			if len(w.chunks) > 0 && w.chunks[0].packed != nil {`,
 		promise: history.Order,
 	},
 	{
