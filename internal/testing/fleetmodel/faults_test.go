@@ -79,16 +79,16 @@ func TestGatewaysOfALostZoneMoveAtOnceAndEvenly(t *testing.T) {
 
 func TestStallsSendNoPageBackToALostZone(t *testing.T) {
 	t.Parallel()
-	results := measureRepeatedly(t, func(f *fleet) report {
+	runOnWarmFleet(t, func(t *testing.T, f *fleet) {
 		f.isolateStores(time.Second, func(index int) bool { return index%zoneCount == 0 })
 		for range 3 {
 			time.Sleep(100 * time.Millisecond)
 			// The first twelve stores share their groups, so these have no replica that answers.
 			f.isolateStores(60*time.Millisecond, func(index int) bool { return index%zoneCount != 0 && index < 12 })
 		}
-		return f.measure(time.Second)
+		result := f.measure(time.Second)
+		require.Less(t, result.maxPageLatency, 400*time.Millisecond, result)
 	})
-	require.Less(t, getMedian(results, func(r report) time.Duration { return r.maxPageLatency }), 400*time.Millisecond)
 }
 
 func TestStalledGatewaysStayInTheirZone(t *testing.T) {
