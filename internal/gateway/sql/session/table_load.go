@@ -24,7 +24,9 @@ func (p *portal) runCreateAs(prepared *preparedStatement, node *pg.CreateTableAs
 		if plan, err = p.getExecutablePlan(prepared); err != nil {
 			return nil, err
 		}
-		return plan.Columns, checkLoadedQuery(plan, node.Objtype == pg.ObjectType_OBJECT_MATVIEW)
+		// A dump can have a view with side effects that release 0.4 accepted. Only its REFRESH fails.
+		isOnlyRestored := node.Into.SkipData && p.isInDumpMode()
+		return plan.Columns, checkLoadedQuery(plan, node.Objtype == pg.ObjectType_OBJECT_MATVIEW && !isOnlyRestored)
 	}}
 	if err := p.runSchemaStatement(prepared.utility, isLast && !p.transaction.IsSnapshotUsed(), load); err != nil || load.TableID == 0 || node.Into.SkipData {
 		return err
