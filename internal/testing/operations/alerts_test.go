@@ -6,10 +6,12 @@ import (
 	"flag"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -31,13 +33,9 @@ var waitsForFiring = flag.Bool("firing-alerts", false, "outlast the durations of
 // prometheus is the address of a server that scrapes a cluster and evaluates deploy/alerts.yml.
 type prometheus string
 
-func startPrometheus(t *testing.T, c *cluster.Cluster, rulesPath string) prometheus {
+func startPrometheus(t *testing.T, targets []string, rulesPath string) prometheus {
 	if _, err := exec.LookPath("prometheus"); err != nil && os.Getenv("CI") == "" {
 		t.Skip("prometheus is not installed")
-	}
-	var targets []string
-	for _, process := range c.GetProcesses() {
-		targets = append(targets, process.HTTPAddress)
 	}
 	address := clustertest.ReserveAddress(t)
 	command := exec.Command("prometheus", "--web.listen-address", address, "--log.level=warn")
@@ -96,7 +94,11 @@ func TestPrometheusAlertsOnlyOnFaults(t *testing.T) {
 	require.NoError(t, os.Symlink(t.TempDir(), location))
 	_, err = backup.StartContinuous(t.Context(), backup.Options{DSN: c.DSNs[0], Location: location}, time.Hour)
 	require.NoError(t, err)
-	server := startPrometheus(t, c.Cluster, filepath.Join(moduleDirectory, "deploy", "alerts.yml"))
+	var targets []string
+	for _, process := range c.GetProcesses() {
+		targets = append(targets, process.HTTPAddress)
+	}
+	server := startPrometheus(t, targets, filepath.Join(moduleDirectory, "deploy", "alerts.yml"))
 
 	loadContext, stopLoad := context.WithCancel(t.Context())
 	var load sync.WaitGroup
@@ -128,5 +130,43 @@ func TestPrometheusAlertsOnlyOnFaults(t *testing.T) {
 	c.Stores[2].Kill()
 	for _, name := range []string{"OrdexStoreIsDown", "OrdexGroupsAreUnderReplicated", "OrdexDiskIsNearlyFull", "OrdexBackupIsStale"} {
 		server.waitForSeries(t, fmt.Sprintf("ALERTS{alertname=%q, alertstate=~%q}", name, alertStates))
+	}
+}
+
+// faultyMetrics meets the condition of every alert rule. Its argument rises by 1,000 each second.
+const faultyMetrics = `ordex_meta_leader 0
+ordex_gateway_errors_total{sqlstate="58000"} %[1]d
+ordex_gateway_errors_total{sqlstate="53100"} %[1]d
+ordex_gateway_errors_total{sqlstate="53000"} %[1]d
+ordex_kv_avoided_stores 1
+ordex_meta_gc_watermark 1
+ordex_meta_timestamp %[1]d
+ordex_store_damaged_replicas 1
+ordex_meta_store_up{store="1"} 0
+ordex_meta_under_replicated_groups 1
+ordex_meta_member_up{member="1"} 0
+ordex_meta_store_available_bytes{store="1"} 1
+ordex_meta_store_capacity_bytes{store="1"} 10
+ordex_meta_slot_lag_seconds{kind="archive",slot="backups"} 61
+ordex_meta_slot_lag_seconds{kind="logical",slot="search"} 61
+ordex_standby_lag_seconds{location="backups"} 61
+ordex_certificate_expiry_timestamp_seconds 0
+`
+
+func TestEachAlertRuleMatchesItsFault(t *testing.T) {
+	exporter := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(writer, faultyMetrics, time.Now().UnixMilli())
+	}))
+	t.Cleanup(exporter.Close)
+	moduleDirectory, err := clustertest.GetModuleDirectory()
+	require.NoError(t, err)
+	rulesPath := filepath.Join(moduleDirectory, "deploy", "alerts.yml")
+	rules, err := os.ReadFile(rulesPath)
+	require.NoError(t, err)
+	server := startPrometheus(t, []string{exporter.Listener.Addr().String()}, rulesPath)
+	matches := regexp.MustCompile(`alert: (\w+)`).FindAllSubmatch(rules, -1)
+	require.NotEmpty(t, matches)
+	for _, match := range matches {
+		server.waitForSeries(t, fmt.Sprintf("ALERTS{alertname=%q}", match[1]))
 	}
 }
