@@ -16,6 +16,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/backup/continuous"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	backuptool "ordex.invalid/ordex.git/internal/tools/backup"
 )
 
 func (a *archiveTest) getStartSQL() string {
@@ -108,11 +109,27 @@ func TestFailedStartHidesNoEarlierState(t *testing.T) {
 	})
 }
 
+func TestFailedStartExpiresNothing(t *testing.T) {
+	runArchiveTest(t, day, func(a *archiveTest) {
+		oldest := a.insertRow()
+		a.stopArchiving()
+		a.query(a.getStartSQL())
+		a.stopArchiving()
+		a.blockBase(3)
+		_, err := a.send(fmt.Sprintf("CALL ordex_start_continuous_backup('%s', '1s')", a.location))
+		require.ErrorContains(a.t, err, "base backup")
+		a.requireRestorable(oldest)
+	})
+}
+
 func TestLatestRestoreComparesTimestampsOfBackupAndArchive(t *testing.T) {
 	runArchiveTest(t, day, func(a *archiveTest) {
 		backupSQL := fmt.Sprintf("CALL ordex_backup('%s')", a.location)
 		a.query(backupSQL)
 		require.NoError(a.t, os.WriteFile(filepath.Join(a.location, "manifests", "README.txt"), nil, 0o600))
+		listing, err := backuptool.List(a.t.Context(), a.location)
+		require.NoError(a.t, err)
+		require.Len(a.t, listing.BackupNames, 1)
 		a.clockOffset.Store(int64(-time.Hour))
 		expected := a.insertRow()
 		a.stopArchiving()

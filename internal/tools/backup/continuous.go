@@ -56,7 +56,15 @@ func List(ctx context.Context, location string) (Listing, error) {
 		listing.Ranges = append(listing.Ranges, TimeRange{continuous.FormatTime(period.Start), continuous.FormatTime(period.End)})
 	}
 	names, err := backups.ListBackups(ctx)
-	listing.BackupNames = append(listing.BackupNames, names...)
+	for _, name := range names {
+		// A file with another name is a renamed backup, or belongs to another program.
+		if archive.ParseTime(name).IsZero() {
+			if _, _, err := backups.ReadManifest(ctx, name); err != nil {
+				continue
+			}
+		}
+		listing.BackupNames = append(listing.BackupNames, name)
+	}
 	return listing, cmp.Or(rangeError, err)
 }
 

@@ -47,7 +47,7 @@ func (a *archiver) getProgress() (latest *continuous.Progress, retention int64) 
 	return proto.CloneOf(a.last.Progress), a.definition.Retention
 }
 
-// takeNextBase deletes what expires until a base backup is due, and then takes it.
+// takeNextBase deletes what expires until a base backup is due, and then takes it. A start that fails deletes nothing.
 func (a *archiver) takeNextBase(ctx context.Context) error {
 	bases, nextNumber, err := a.archive.ListBases(ctx)
 	if latest, _ := a.getProgress(); len(bases) > 0 && bases[len(bases)-1].Progress.StreamId == latest.StreamId {
@@ -57,7 +57,7 @@ func (a *archiver) takeNextBase(ctx context.Context) error {
 	}
 	for first := (*continuous.Base)(nil); err == nil; err = wait.Sleep(ctx, logInterval) {
 		latest, retention := a.getProgress()
-		if oldest := continuous.FindOldestNeededBase(bases, latest, retention); oldest != nil && oldest != first {
+		if oldest := continuous.FindOldestNeededBase(bases, latest, retention); oldest != nil && oldest != first && a.hasBase.Load() {
 			// A location that forbids deletions must still get its base backups.
 			first = oldest
 			a.setBaseProblem(a.archive.RemoveBefore(ctx, oldest))
