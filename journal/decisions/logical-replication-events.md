@@ -24,4 +24,5 @@ followed `ALTER PUBLICATION ... DROP TABLE`. Only an update that may use escrow 
 ## Cost
 
 A row of a published table is written twice to the stores' logs, the change log and a continuous backup. The copy does not count toward `ordex.max_transaction_size`.
-Throughput was not measured. The net effects remain in the code for the commits of cluster version 4.
+Sixteen clients inserted an order and updated one escrow row, in alternating runs of 5 s on a machine with other load: 2,285, 2,299 and 1,666 transactions a second with a
+publication, and 2,074, 1,686 and 1,607 without. That noise hides the cost. The net effects remain in the code for the commits of cluster version 4.

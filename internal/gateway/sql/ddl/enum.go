@@ -85,6 +85,9 @@ func (s *statement) alterEnum(node *pg.AlterEnumStmt) error {
 	}
 	next := object.Clone()
 	next.EnumMembers = enum.Members
+	if node.OldVal != "" {
+		s.excludePublishedWritersOfEnum(object.ID)
+	}
 	return s.replaceEnum(object, next)
 }
 

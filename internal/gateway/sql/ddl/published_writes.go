@@ -105,3 +105,12 @@ func (t *Transaction) listRepublishedTables(schema *catalog.Catalog, changes []o
 		})
 	})
 }
+
+// excludePublishedWritersOfEnum precedes the renaming of a label. An open writer would be decoded with the new one, by which a subscriber finds no row.
+func (t *Transaction) excludePublishedWritersOfEnum(enumID uint32) {
+	for _, table := range t.schema.ListTables() {
+		if slices.Contains(catalog.ListReferencedIDs(table), enumID) && t.schema.GetPublishedDefinition(table).IsPublished() {
+			t.replaceTable(table, table.Clone(), false)
+		}
+	}
+}

@@ -229,3 +229,19 @@ func TestEscrowUpdateArrivesWithCommittedValue(t *testing.T) {
 	const update = "update public.products d id/1 stock/0[] [t:1 t:%d]"
 	require.Equal(t, []string{fmt.Sprintf(update, 90), "commit", fmt.Sprintf(update, 89), "commit"}, readChanges(t, first, "shop"))
 }
+
+// A subscriber finds a row without a key by the label that its writer has seen.
+func TestRenamingOfLabelWaitsForPublishedWriters(t *testing.T) {
+	t.Parallel()
+	started := sqltest.StartCluster(t)
+	owner, writer := sqltest.Connect(t, started.DSNs[0]), sqltest.Connect(t, started.DSNs[1])
+	owner.MustRun(`CREATE TYPE size AS ENUM ('small'); CREATE TABLE boxes (size size); ALTER TABLE boxes REPLICA IDENTITY FULL;
+		INSERT INTO boxes VALUES ('small'); CREATE PUBLICATION shop FOR TABLE boxes`)
+	owner.MustRun("SELECT pg_create_logical_replication_slot('main', 'pgoutput')")
+	writer.MustRun("BEGIN; DELETE FROM boxes")
+	owner.MustRun("ALTER TYPE size ADD VALUE 'large'; SET lock_timeout = '100ms'")
+	owner.Expect("ALTER TYPE size RENAME VALUE 'small' TO 'tiny'", "ERROR 55P03")
+	writer.Expect("COMMIT", "COMMIT")
+	owner.MustRun("RESET lock_timeout; ALTER TYPE size RENAME VALUE 'small' TO 'tiny'")
+	require.Equal(t, []string{"delete public.boxes f size/1[t:small]", "commit"}, readChanges(t, owner, "shop"))
+}
