@@ -31,8 +31,12 @@ func (f *fetcher) bindProgram() (err error) {
 	f.program, err = pushdown.AppendProgram(f.program[:0], q.context)
 	f.hasProgram = err == nil
 	if len(f.program) >= minCountedProgramBytes {
-		requestCount := min(maxBatchCopyBudgets*q.budget.limitBytes, maxBatchCopyBytes) / (copiesPerRequest * len(f.program))
-		if requestCount < q.storage.CountStores() {
+		maxBytes := min(maxBatchCopyBudgets*q.budget.limitBytes, maxBatchCopyBytes)
+		if f.step.IsTableScan {
+			// Each position is a long span, which is worth a request of its own.
+			maxBytes = min(maxBytes, q.budget.limitBytes/2)
+		}
+		if requestCount := maxBytes / (copiesPerRequest * len(f.program)); requestCount < q.storage.CountStores() {
 			f.maxRequestPositions = max(requestCount, 1)
 		}
 	}
