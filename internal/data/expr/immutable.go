@@ -16,7 +16,9 @@ func IsImmutable(root Expr) bool {
 		switch node := node.(type) {
 		case *Column, *Constant, *ArrayConstructor, *And, *Or, *Not, *NullTest, *Like, *Coalesce:
 			return false
-		case *Comparison, *RowComparison, *Quantified:
+		case *Comparison:
+			return convertsTimeZone(node.Operands()) && !slices.ContainsFunc(node.Operands(), isNullLiteral)
+		case *RowComparison, *Quantified:
 			return convertsTimeZone(node.Operands())
 		case *Case:
 			return node.Operand != nil && convertsTimeZone(append([]Expr{node.Operand}, node.Conditions...))
@@ -52,7 +54,6 @@ func isNullLiteral(operand Expr) bool {
 
 // convertsTimeZone reports whether comparing operands converts a local time.
 func convertsTimeZone(operands []Expr) bool {
-	operands = slices.DeleteFunc(slices.Clone(operands), isNullLiteral)
 	return slices.ContainsFunc(operands, hasTimeZone) &&
 		slices.ContainsFunc(operands, func(operand Expr) bool { return operand.Type().Element().IsDateTime() && !hasTimeZone(operand) })
 }

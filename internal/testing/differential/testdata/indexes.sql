@@ -96,9 +96,12 @@ SELECT indexname::text FROM pg_indexes WHERE tablename = 'members';
 DROP TABLE members;
 
 -- NULL needs no time zone
+CREATE TABLE members (id int PRIMARY KEY, team int, joined timestamptz, removed date);
+INSERT INTO members VALUES (1, 1, now(), NULL), (2, 2, NULL, current_date);
 CREATE INDEX ON members (id) WHERE joined > NULL::timestamp;
 CREATE INDEX ON members (id) WHERE removed <= NULL::timestamptz OR NULL::date = joined OR team = 1;
 CREATE INDEX ON members (id) WHERE joined = ANY (NULL::date[]);
 CREATE INDEX ON members ((joined + NULL::interval));
 CREATE INDEX ON members (id) WHERE joined BETWEEN NULL::timestamp AND timestamp '2024-01-01';
 SELECT count(*) FROM members WHERE removed <= NULL::timestamptz OR NULL::date = joined OR team = 1;
+DROP TABLE members;

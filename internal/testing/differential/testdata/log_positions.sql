@@ -17,3 +17,4 @@ INSERT INTO checkpoints VALUES (301, '0/0300', 0) ON CONFLICT ((position::pg_lsn
 DELETE FROM checkpoints WHERE position::pg_lsn < '1/0';
 SELECT count(*) FROM checkpoints WHERE position::pg_lsn < '2/0';
 CREATE UNIQUE INDEX ON checkpoints (((kind || '/0')::pg_lsn));
+DROP TABLE checkpoints;

@@ -15,3 +15,4 @@ WITH RECURSIVE visited (node) AS (SELECT 1 UNION (SELECT node + 1 FROM visited E
 WITH RECURSIVE visited (node) AS (SELECT 1 UNION (SELECT node + 1 FROM visited INTERSECT SELECT target FROM edges)) SELECT count(*) FROM (TABLE visited LIMIT 20) nodes;
 WITH RECURSIVE visited (node) AS (SELECT 1 UNION SELECT target FROM visited, edges WHERE source = node AND EXISTS (WITH visited AS (SELECT 1) TABLE visited)) SELECT count(*) FROM (TABLE visited LIMIT 20) nodes;
 WITH RECURSIVE visited (node) AS (SELECT 1 UNION (WITH latest AS (TABLE visited) SELECT target FROM edges JOIN latest ON node = source)) SELECT count(*) FROM (TABLE visited LIMIT 20) nodes;
+DROP TABLE edges;

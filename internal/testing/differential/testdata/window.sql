@@ -132,3 +132,4 @@ SELECT id, min(id) OVER w, count(*) OVER w FROM timed_sales WINDOW w AS (ORDER B
 SELECT id, count(*) OVER (ORDER BY sold_at RANGE '1 month' PRECEDING) FROM (SELECT * FROM timed_sales ORDER BY sold_at FOR UPDATE) locked LIMIT 300;
 SELECT id, count(*) OVER (ORDER BY sold_at RANGE BETWEEN '1 month -29 days 1 hour' PRECEDING AND '1 month -30 days' FOLLOWING) FROM timed_sales ORDER BY id;
 SELECT count(*) OVER (ORDER BY sold_at RANGE '1 month -31 days' PRECEDING) FROM timed_sales WHERE id < 10;
+DROP TABLE timed_sales;
