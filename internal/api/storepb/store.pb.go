@@ -326,7 +326,7 @@ type Outcome struct {
 	IsUnlogged bool `protobuf:"varint,16,opt,name=is_unlogged,json=isUnlogged,proto3" json:"is_unlogged,omitempty"`
 	// With CODE_NOT_LEADER, is_overloaded means that the store does lead, but has no capacity for the request yet.
 	IsOverloaded bool `protobuf:"varint,25,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
-	// These answer SkipLocked, in ascending order. blockers hold the skipped keys.
+	// These answer SkipLocked, in ascending order. blockers hold the skipped keys, and key may be the first that has a spilled intent.
 	LockedRanks  []uint32 `protobuf:"varint,17,rep,packed,name=locked_ranks,json=lockedRanks,proto3" json:"locked_ranks,omitempty"`
 	SkippedRanks []uint32 `protobuf:"varint,18,rep,packed,name=skipped_ranks,json=skippedRanks,proto3" json:"skipped_ranks,omitempty"`
 	// has_skipped_changes reports a key that was skipped for its version alone. Stores of release 0.4 do not set it.

@@ -19,6 +19,9 @@ func (a *acquisition) lockAvailable(writes []storepb.Write) (*storepb.Outcome, e
 		if err != nil || result.refusal != nil {
 			return result.refusal, err
 		}
+		if outcome.Key == nil && result.holders != nil && len(result.state.Spilled) > 0 {
+			outcome.Key = write.Key
+		}
 		for _, found := range result.holders {
 			intents.AddBlocker(outcome, found.Transaction)
 		}

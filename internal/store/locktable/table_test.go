@@ -208,6 +208,11 @@ func TestPrepareHoldsItsKeysFromItsAdmission(t *testing.T) {
 			f.applyLog()
 			admission.End()
 			f.acquire(request, codeBlocked)
+			if mustSpill {
+				skipping := newRequest(3, 1, storepb.LockUpdate, 1, 2)
+				skipping.SkipLocked = &storepb.SkipLocked{Ranks: []uint32{0, 1}, MaxCount: 1, RankLimit: 2}
+				require.Equal(t, newKey(2), f.acquire(skipping, codeOK).Key, "the key to resolve first")
+			}
 			for keyID, expected := range map[byte]storepb.Code{1: codeBlocked, 2: codeOK, 3: codeOK} {
 				_, code := f.admit(1, keyID, "value", &storepb.PrepareRequest{})
 				require.Equal(t, expected, code, "the waiter holds only the earlier keys")

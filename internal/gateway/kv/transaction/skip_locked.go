@@ -208,5 +208,5 @@ func (f *flush) checkSkippedKeys(ctx context.Context, request *writeRequest) (is
 		statement.hasSkippedChanges = statement.hasSkippedChanges || len(resolutions) > 0
 		return true, err
 	}
-	return false, client.applyResolutions(ctx, request.groupID, resolutions, nil)
+	return false, client.applyResolutions(ctx, request.groupID, resolutions, request.outcome.Key)
 }
