@@ -91,7 +91,8 @@ func (t *Transaction) LogDeferredWrites(ctx context.Context) error {
 		return t.err
 	}
 	// The grants replace the version checks. Savepoints share the buffer, so a copy is sorted.
-	statement := Statement{IsPlainInsert: true, LockTimeout: t.statement.LockTimeout, readTimestamp: math.MaxUint64}
+	// No lock timeout applies: the rows are held, so the flush waits only for decisions that are on their way to the index entries.
+	statement := Statement{IsPlainInsert: true, readTimestamp: math.MaxUint64}
 	buffer := writeBuffer{data: t.deferred.data, writes: slices.Clone(t.deferred.writes)}
 	err := buffer.sortAndCollapse()
 	// Only an index build can have added a key since its lock, and that validates the index itself. A PutNew would overlook

@@ -41,6 +41,7 @@ func TestDeferredWrites(t *testing.T) {
 	t.Run("RowOfDeposedLeaderIsIgnored", f.testDeposedLeader)
 	t.Run("TentativeSnapshotIsPinnedBeforeTheTransactionBegins", f.testTentativeSnapshotIsPinned)
 	t.Run("ShortResultOmitsNoFreeKey", f.testShortResult)
+	t.Run("CommitHasNoLockTimeout", f.testCommitHasNoLockTimeout)
 	t.Run("LostLocksFailTheCommit", f.testLostLocks)
 	t.Run("WriteWithoutItsLockGivesNoAnswer", f.testWriteWithLostLock)
 	t.Run("LostLockOfMovedKeyFailsTheCommit", f.testLostLockOfMovedKey)
@@ -311,6 +312,20 @@ func (f writeFixture) testShortResult(t *testing.T) {
 		require.NoError(t, writes.RestartStatement(t.Context()))
 		require.NoError(t, reader.Begin(t.Context()))
 	}
+}
+
+func (f writeFixture) testCommitHasNoLockTimeout(t *testing.T) {
+	entry, _ := f.createRows(t)
+	proxy := kvtest.StartFaultProxy(t)
+	proxy.Inject(func(_ string, method transport.Method) kvtest.Fault {
+		return kvtest.Fault{IsDropped: method == storepb.MethodDecisions}
+	})
+	require.NoError(t, kvtest.CommitWrites(t.Context(), kvtest.OpenClient(t, f.cluster, proxy, kv.Config{}), func(w *kv.Transaction) { w.Put(entry, []byte("new")) }))
+	writes := f.client.BeginTransaction(kvtest.BeginReader(t, f.client))
+	writes.BeginStatement(kv.Statement{LockTimeout: time.Millisecond})
+	writes.WriteUnlocked(storepb.Delete, entry, nil)
+	require.NoError(t, writes.EndStatement(t.Context()))
+	require.NoError(t, writes.Commit(t.Context()))
 }
 
 func (f writeFixture) testLostLocks(t *testing.T) {
