@@ -20,7 +20,9 @@ func checkViews(ctx context.Context, connection *pgx.Conn) error {
 	_, err = connection.Exec(ctx, "SAVEPOINT views")
 	for i := 0; i < len(views) && err == nil; i++ {
 		_, err = connection.PgConn().Prepare(ctx, "", views[i].Value, nil)
-		if code := sqlclient.GetSQLState(err); pgerrcode.IsSyntaxErrororAccessRuleViolation(code) && code != pgerrcode.InsufficientPrivilege {
+		// A restore accepts a recursive reference that release 0.4 did.
+		code := sqlclient.GetSQLState(err)
+		if pgerrcode.IsSyntaxErrororAccessRuleViolation(code) && code != pgerrcode.InsufficientPrivilege && code != pgerrcode.InvalidRecursion {
 			return fmt.Errorf("the definition of view %s cannot be loaded, so replace the view or use ordex backup: %w", views[i].Name, err)
 		} else if code != "" { // Only a query of the view would fail.
 			_, err = connection.Exec(ctx, "ROLLBACK TO views")

@@ -35,6 +35,8 @@ type Options struct {
 	// reads as parameters those whose values do not affect it.
 	Literals []parser.Literal
 	Text     string
+	// IsDumpedView marks the query of a materialized view in a dump, which may have what only an earlier release accepted.
+	IsDumpedView bool
 	// Memory pays for the plan while it grows. It may be nil. Any reservation, also of 0 bytes, fails once the statement is canceled.
 	Memory expr.Memory
 }

@@ -10,7 +10,7 @@ import (
 // checkRecursiveReference refuses a reference to the working table where the absence of a row matters, since that table has
 // only the rows of the previous iteration. A view that has one keeps its meaning, also through a dump.
 func (b *binder) checkRecursiveReference(common *commonTable, reference *pg.RangeVar) error {
-	if common.workingTable == nil || b.stored != nil && !b.stored.isNewView {
+	if common.workingTable == nil || b.options.IsDumpedView || b.stored != nil && !b.stored.isNewView {
 		return nil
 	}
 	finder := referenceFinder{reference: reference}

@@ -23,8 +23,8 @@ func (c *components) checkDumpClient(text string) error {
 	return sqlerror.New(pgerrcode.FeatureNotSupported, "this version of ordex dump would omit objects of the database: use the binary of the cluster")
 }
 
-func (p *portal) isInDumpMode() bool {
-	value, _ := p.context.Session.GetSetting(catalog.DumpModeSetting) // The setting is built in.
+func (c *components) isInDumpMode() bool {
+	value, _ := c.settings.Current.Get(catalog.DumpModeSetting) // The setting is built in.
 	return value == "on"
 }
 

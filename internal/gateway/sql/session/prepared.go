@@ -241,6 +241,7 @@ func (s *statementSet) getInnerPlan(p *preparedStatement, schema *catalog.Catalo
 		return nil, newUnsupportedStatementError(query)
 	}
 	options := planner.Options{ParameterTypes: p.declaredTypes, VariableNames: p.variableNames, Memory: memory}
+	options.IsDumpedView = p.utility.GetCreateTableAsStmt().GetObjtype() == pg.ObjectType_OBJECT_MATVIEW && s.isInDumpMode()
 	plan, err := s.engine.plans.BuildPlan(schema, query, options)
 	p.innerPlan = weak.Make(plan)
 	return plan, err
