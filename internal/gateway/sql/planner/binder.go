@@ -66,8 +66,10 @@ type binder struct {
 	keepsLiterals bool
 	// assignedTypes is nil unless the binder is to find the types of the quoted literals that are its keys.
 	assignedTypes assignedTypes
-	repetitions   []repetition
-	qualifiers    qualifiers
+	// nodeTypes, unless it is nil, collects the type of each bound expression.
+	nodeTypes   map[*pg.Node]types.Type
+	repetitions []repetition
+	qualifiers  qualifiers
 	// deferredColumns has the columns whose errors the arguments of windows have deferred.
 	deferredColumns []deferredColumn
 	// defaults has the bound defaults of the target table, by position.

@@ -34,6 +34,9 @@ func (b *binder) bindExpression(s *scope, node *pg.Node) (expr.Expr, error) {
 	if err != nil {
 		return nil, b.locateError(err, getOwnLocation(node))
 	}
+	if b.nodeTypes != nil {
+		b.nodeTypes[node] = result.Type().Base()
+	}
 	result = s.preserveKeyForm(result)
 	derived, err := b.deriveCollation(node, result)
 	if err != nil {

@@ -24,17 +24,56 @@ func ParseForTypeChange(ctx *expr.Context, definition catalog.Definition, table,
 	if err != nil {
 		return nil, err
 	}
-	oldTypes, err := findLiteralTypes(root, table)
+	previous, err := findTypes(root, table)
 	if err == nil {
-		err = oldTypes.resolveTimes(ctx, func(literal types.Datum, target types.Type) bool {
+		err = previous.assignedTypes.resolveTimes(ctx, func(literal types.Datum, target types.Type) bool {
 			return target.Element().IsDateTime() && !readsClock(literal, target)
 		})
 	}
-	if err != nil {
-		return nil, err
+	// An error ends the binding early, and a cast may avoid it. The caller reports one that remains.
+	for hasChanged := true; hasChanged && err == nil; {
+		current, _ := findTypes(root, next)
+		if hasChanged = keepOperandTypes(root, previous.nodeTypes, current.nodeTypes); !hasChanged {
+			hasChanged, err = keepLiteralTypes(ctx, root, previous.assignedTypes, current.assignedTypes)
+		}
 	}
-	// The caller binds root again, and reports an error. A cast may also avoid it.
-	newTypes, _ := findLiteralTypes(root, next)
+	return root, err
+}
+
+// keepOperandTypes writes out the implicit casts of the numbers in each operation that would get another type, as PostgreSQL does.
+// So amount / 100 does not become an integer division. It removes the operands that it has cast from oldTypes.
+func keepOperandTypes(root *pg.Node, oldTypes, newTypes map[*pg.Node]types.Type) (hasChanged bool) {
+	syntaxtree.Walk(root, func(node *pg.Node) bool {
+		resultType := oldTypes[node]
+		if newType, isBound := newTypes[node]; !isBound || !resultType.IsNumber() || newType == resultType {
+			return true
+		}
+		operands := slices.Concat(node.GetCoalesceExpr().GetArgs(), node.GetMinMaxExpr().GetArgs(),
+			[]*pg.Node{node.GetAExpr().GetLexpr(), node.GetAExpr().GetRexpr(), node.GetCaseExpr().GetDefresult()})
+		for _, branch := range node.GetCaseExpr().GetArgs() {
+			operands = append(operands, branch.GetCaseWhen().Result)
+		}
+		// The difference of two dates is a number too.
+		if slices.ContainsFunc(operands, func(operand *pg.Node) bool {
+			return oldTypes[operand] != types.Unknown && !oldTypes[operand].IsNumber()
+		}) {
+			return true
+		}
+		for _, operand := range operands {
+			// The operators take integers of different sizes without a cast.
+			if own, isKnown := oldTypes[operand]; isKnown && own != resultType && (own == types.Unknown || !resultType.IsInteger()) {
+				wrapInCast(operand, resultType.FormatCastName())
+				oldTypes[operand.GetTypeCast().Arg], hasChanged = own, true
+				delete(oldTypes, operand)
+			}
+		}
+		return true
+	})
+	return hasChanged
+}
+
+// keepLiteralTypes casts each quoted literal whose meaning would change to its old type.
+func keepLiteralTypes(ctx *expr.Context, root *pg.Node, oldTypes, newTypes assignedTypes) (hasChanged bool, err error) {
 	isEqualityOperand := findEqualityOperands(root)
 	syntaxtree.Walk(root, func(node *pg.Node) bool {
 		literal := node.GetAConst()
@@ -52,6 +91,8 @@ func ParseForTypeChange(ctx *expr.Context, definition catalog.Definition, table,
 				continue
 			case isOrderKept && !slices.ContainsFunc(before, func(other types.Type) bool { return other.Base() != oldType }):
 				wrapInCast(node, oldType.FormatCastName())
+				// The cast decides from here on.
+				*oldTypes[literal], hasChanged = nil, true
 			default:
 				err = sqlerror.Newf(pgerrcode.UndefinedFunction, "the literal %s of a constraint or an index has type %s, and would mean something else as %s",
 					types.QuoteText(text), oldType, newType).WithHint("Drop the constraint or the index, and define it again for the new type.")
@@ -60,15 +101,16 @@ func ParseForTypeChange(ctx *expr.Context, definition catalog.Definition, table,
 		}
 		return false
 	})
-	return root, err
+	return hasChanged, err
 }
 
-// findLiteralTypes binds root, an expression of table. After an error the result has the types that were assigned before it.
-func findLiteralTypes(root *pg.Node, table *catalog.Table) (assignedTypes, error) {
+// findTypes binds root, an expression of table. After an error the binder has the types that were assigned before it.
+func findTypes(root *pg.Node, table *catalog.Table) (*binder, error) {
 	b, s := newTableBinder(table)
 	b.trackLiterals(root)
+	b.nodeTypes = map[*pg.Node]types.Type{}
 	_, err := b.bindExpression(s, root)
-	return b.assignedTypes, err
+	return b, err
 }
 
 // findEqualityOperands returns the set of the constants whose innermost operator or function only tests equality.

@@ -130,3 +130,66 @@ CREATE TABLE literals (id int, flag boolean DEFAULT 't', amount int DEFAULT '01'
 ALTER TABLE literals ALTER flag TYPE text, ALTER amount TYPE text, ALTER code TYPE text, ALTER day TYPE text
 INSERT INTO literals (id) VALUES (1) RETURNING *
 DROP TABLE literals
+
+-- Arithmetic keeps its type.
+CREATE TABLE literals (id int, value numeric CHECK (value / 100 <= 5)); ALTER TABLE literals ALTER value TYPE bigint
+INSERT INTO literals VALUES (1, 599)
+DROP TABLE literals
+CREATE TABLE literals (id int, value numeric CHECK (value / '100' <= 5)); ALTER TABLE literals ALTER value TYPE bigint
+INSERT INTO literals VALUES (1, 599)
+DROP TABLE literals
+CREATE TABLE literals (id int, value numeric CHECK (value / (id + 99) <= 5)); ALTER TABLE literals ALTER value TYPE integer
+INSERT INTO literals VALUES (1, 599)
+DROP TABLE literals
+CREATE TABLE literals (id int, value numeric CHECK ((value + 1) / 100 <= 5)); ALTER TABLE literals ALTER value TYPE integer
+INSERT INTO literals VALUES (1, 598)
+DROP TABLE literals
+CREATE TABLE literals (id int, value numeric CHECK (coalesce(value, 0) / id / 2 < 2.5)); ALTER TABLE literals ALTER value TYPE integer
+INSERT INTO literals VALUES (1, 5)
+DROP TABLE literals
+CREATE TABLE literals (id int, value numeric CHECK (7 / nullif(value, 0) = 3.5)); ALTER TABLE literals ALTER value TYPE integer
+INSERT INTO literals VALUES (1, 2)
+DROP TABLE literals
+CREATE TABLE literals (id int, value numeric CHECK (CASE WHEN id > 0 THEN value ELSE 0 END / 2 = 2.5)); ALTER TABLE literals ALTER value TYPE integer
+INSERT INTO literals VALUES (1, 5)
+DROP TABLE literals
+CREATE TABLE literals (id int, value numeric CHECK (greatest(value, 1) / 2 = 2.5)); ALTER TABLE literals ALTER value TYPE integer
+INSERT INTO literals VALUES (1, 5)
+DROP TABLE literals
+CREATE TABLE literals (id int, value numeric CHECK (value * 1000000 > 0)); ALTER TABLE literals ALTER value TYPE smallint
+INSERT INTO literals VALUES (1, 30000)
+DROP TABLE literals
+CREATE TABLE literals (id int, value double precision CHECK (value / 2 = 2.5)); ALTER TABLE literals ALTER value TYPE integer
+INSERT INTO literals VALUES (1, 5)
+DROP TABLE literals
+CREATE TABLE literals (id int, value real CHECK (-value / 2 = -2.5)); ALTER TABLE literals ALTER value TYPE bigint
+INSERT INTO literals VALUES (1, 5)
+DROP TABLE literals
+CREATE TABLE literals (id int, value double precision CHECK (value / 3 * 3 = 1)); ALTER TABLE literals ALTER value TYPE numeric
+INSERT INTO literals VALUES (1, 1)
+DROP TABLE literals
+CREATE TABLE literals (id int, value numeric CHECK (value / 100 <= 5)); ALTER TABLE literals ALTER value TYPE double precision
+INSERT INTO literals VALUES (1, 599)
+DROP TABLE literals
+CREATE TABLE literals (id int, value bigint CHECK (value * '1000' > 0)); ALTER TABLE literals ALTER value TYPE smallint
+INSERT INTO literals VALUES (1, 30000)
+DROP TABLE literals
+CREATE TABLE literals (id int, value integer CHECK (value / 2 = 2)); ALTER TABLE literals ALTER value TYPE numeric
+INSERT INTO literals VALUES (1, 5)
+DROP TABLE literals
+CREATE TABLE literals (id int, value integer CHECK (value / 2.0 = 2.5)); ALTER TABLE literals ALTER value TYPE bigint
+INSERT INTO literals VALUES (1, 5)
+DROP TABLE literals
+CREATE TABLE literals (id int, value numeric CHECK (value BETWEEN '0.5' AND '2.5')); ALTER TABLE literals ALTER value TYPE integer
+INSERT INTO literals VALUES (1, 3)
+DROP TABLE literals
+CREATE TABLE literals (id int, value numeric CHECK (value > '0.5' AND value / 2 = 2.5 AND value < '7.5')); ALTER TABLE literals ALTER value TYPE integer
+INSERT INTO literals VALUES (1, 5)
+DROP TABLE literals
+CREATE TABLE literals (amount numeric, due timestamp, CHECK (amount > '0.5' AND due >= '2020-01-01 12:00')); CREATE UNIQUE INDEX ON literals ((amount / 100))
+INSERT INTO literals VALUES (100, '2021-01-01'); ALTER TABLE literals ALTER amount TYPE bigint, ALTER due TYPE date
+INSERT INTO literals VALUES (150, '2020-01-01')
+INSERT INTO literals VALUES (150, '2020-01-02')
+DROP TABLE literals
+CREATE TABLE literals (due date CHECK (due - '2020-01-01' IS NOT NULL)); ALTER TABLE literals ALTER due TYPE timestamp
+DROP TABLE literals
