@@ -8,6 +8,7 @@
 - **Fix:** The leader compares its wall clock with the monotonic one, and records a step back. A time that the clock has passed twice is
   refused. Each log file lists the periods that the clock has passed, which the list and the restore use. Log files from below cluster
   version 5 have no such list.
-- **Test:** `TestTimeThatTheClockPassedTwiceIsRefused`, `TestListOmitsADowntime`.
+- **Rejected:** Two samples for each step: five steps without a commit filled an interval, which then never advanced.
+- **Test:** `TestIntervalAdvancesAfterManyStepsOfTheClock`, `TestTimeThatTheClockPassedTwiceIsRefused`, `TestListOmitsADowntime`.
 - **Cost:** After a step back, a period of its length, plus up to one interval of meta's garbage collection, cannot be read or restored. A
   read of a time scans all samples.

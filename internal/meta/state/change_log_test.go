@@ -3,8 +3,10 @@ package state_test
 import (
 	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/commitclock"
 	"ordex.invalid/ordex.git/internal/api/metapb"
@@ -147,4 +149,23 @@ func TestOversizedLogKeepsTheHistory(t *testing.T) {
 	d.Run(metapb.MethodTruncateChangeLog, &metapb.TruncateChangeLogRequest{MinCursor: d.GetView().Timestamp, KeepsHistory: true}, nil)
 	require.Equal(t, metapb.SlotInvalid, d.readInterval().Slot.State)
 	require.Equal(t, start, d.GetHistoryStart())
+}
+
+func TestIntervalAdvancesAfterManyStepsOfTheClock(t *testing.T) {
+	d := startSlot(t)
+	d.Run(metapb.MethodRaiseVersion, &metapb.ClusterVersion{Version: uint32(version.Correctness)}, nil)
+	wallTime := time.Now()
+	d.SetWallClock(func() time.Time {
+		wallTime = wallTime.Add(-time.Hour)
+		return wallTime
+	})
+	for range 20 {
+		d.ObservePresent()
+	}
+	request, err := proto.Marshal(&metapb.CollectGarbageCommand{SamplesClock: true})
+	require.NoError(t, err)
+	position := d.GetAppliedPosition()
+	position.Index++
+	require.NoError(t, d.Apply([]replication.Entry{{Position: position, Data: d.WrapSampledCommand(metapb.MethodCollectGarbage, request), HasProposer: true}}))
+	require.Equal(t, d.GetView().Timestamp, d.readInterval().Interval.Through)
 }

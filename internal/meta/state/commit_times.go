@@ -47,7 +47,9 @@ func (t *commitTimer) readLocked() int64 {
 	expectedTime := t.lastWallTime + startTime.Sub(t.lastEndTime).Microseconds()
 	if step := expectedTime - wallTime; !t.lastEndTime.IsZero() && step > commitclock.MaxIgnoredStep.Microseconds() {
 		// The step happened at some moment since the previous call.
-		t.stepTimes = append(t.stepTimes, expectedTime, t.lastWallTime-step)
+		stepTimes := slices.Concat(t.stepTimes, []int64{expectedTime, t.lastWallTime - step})
+		// Several steps count as one, since an interval of the change log must hold all samples of a timestamp.
+		t.stepTimes = []int64{slices.Max(stepTimes), slices.Min(stepTimes)}
 	}
 	t.lastWallTime, t.lastEndTime = wallTime, time.Now()
 	return wallTime
