@@ -135,8 +135,7 @@ func (s *statement) grantNewSequences(previous *catalog.Catalog) {
 			continue
 		}
 		for _, sequence := range change.working.ListSequenceObjects() {
-			position := sequence.Dependencies[0].Columns[0]
-			if before != nil && position < len(before.Columns) && before.Columns[position].HasVisibleSequence() {
+			if before != nil && slices.ContainsFunc(before.ListSequenceObjects(), func(earlier *catalog.Object) bool { return earlier.ID == sequence.ID }) {
 				continue
 			}
 			next := sequence.Clone()
