@@ -112,7 +112,7 @@ func (b *writeBuffer) getValue(w *bufferedWrite) []byte {
 }
 
 // sortAndCollapse puts the writes in key order and leaves one per key, with the effect that the
-// key's writes would have had in the order of their calls. It returns the first duplicate, and leaves only a lock of each.
+// key's writes would have had in the order of their calls. It returns the first duplicate, and drops the later write of each.
 func (b *writeBuffer) sortAndCollapse() (duplicate error) {
 	b.sortWrites(b.writes, nil)
 	collapsed := b.writes[:0]
@@ -127,7 +127,6 @@ func (b *writeBuffer) sortAndCollapse() (duplicate error) {
 			if duplicate == nil {
 				duplicate = b.newKeyExistsError(&next)
 			}
-			collapsed[last].kind, collapsed[last].valueLength = storepb.LockUpdate, 0
 			continue
 		}
 		rank := min(collapsed[last].rank, next.rank)
