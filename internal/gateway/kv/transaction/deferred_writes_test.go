@@ -42,6 +42,7 @@ func TestDeferredWrites(t *testing.T) {
 	t.Run("TentativeSnapshotIsPinnedBeforeTheTransactionBegins", f.testTentativeSnapshotIsPinned)
 	t.Run("ShortResultOmitsNoFreeKey", f.testShortResult)
 	t.Run("CommitHasNoLockTimeout", f.testCommitHasNoLockTimeout)
+	t.Run("ShortResultReleasesItsLocks", f.testShortResultReleasesLocks)
 	t.Run("LostLocksFailTheCommit", f.testLostLocks)
 	t.Run("WriteWithoutItsLockGivesNoAnswer", f.testWriteWithLostLock)
 	t.Run("LostLockOfMovedKeyFailsTheCommit", f.testLostLockOfMovedKey)
@@ -326,6 +327,26 @@ func (f writeFixture) testCommitHasNoLockTimeout(t *testing.T) {
 	writes.WriteUnlocked(storepb.Delete, entry, nil)
 	require.NoError(t, writes.EndStatement(t.Context()))
 	require.NoError(t, writes.Commit(t.Context()))
+}
+
+func (f writeFixture) testShortResultReleasesLocks(t *testing.T) {
+	changed, claimed := f.createRows(t)
+	reader, claim := kvtest.BeginReader(t, f.client), readCommitted
+	writes := f.client.BeginTransaction(reader)
+	claim.WaitsOnlyForRows = true
+	require.NoError(t, kvtest.CommitWrites(t.Context(), f.client, func(w *kv.Transaction) { w.Delete(changed) }))
+	// An attempt that is delayed by maxInstantSkipAge locks the changed key instead of skipping it.
+	for isSkipped := false; !isSkipped; {
+		require.NoError(t, writes.RollBackTo(t.Context(), kv.Savepoint{}))
+		writes.BeginStatement(claim)
+		indexes, err := writes.LockAvailable(t.Context(), [][]byte{changed, claimed}, storepb.LockMode_LOCK_MODE_UPDATE, 2)
+		require.NoError(t, err)
+		isSkipped = len(indexes) == 1
+	}
+	require.ErrorIs(t, writes.CheckShortResult(), kv.ErrRestartStatement)
+	require.NoError(t, writes.RestartStatement(t.Context()))
+	require.NoError(t, writes.WaitForFlushes(t.Context()))
+	require.NoError(t, kvtest.CommitWrites(t.Context(), f.client, func(w *kv.Transaction) { w.LockWithoutWaiting(claimed, storepb.LockMode_LOCK_MODE_UPDATE) }))
 }
 
 func (f writeFixture) testLostLocks(t *testing.T) {

@@ -73,7 +73,7 @@ func (t *Transaction) CheckShortResult() error {
 		return nil
 	}
 	t.waiter.hasMissedRows = true
-	return t.Fail(ErrRestartStatement)
+	return t.Fail(errMissedRows)
 }
 
 // useCheckedLock reports whether write needs no request. The leader must know of an insert or a deletion.

@@ -179,7 +179,7 @@ func (t *Transaction) RestartStatement(ctx context.Context) error {
 		return nil
 	}
 	if t.waiter.deadlocked == nil {
-		t.startUndo(t.statement.start, true)
+		t.startUndo(t.statement.start, !errors.Is(t.err, errMissedRows))
 		return nil
 	}
 	t.startUndo(t.statement.start, false)
