@@ -95,3 +95,12 @@ func TestChecksWithSideEffectsAreNotEvaluated(t *testing.T) {
 	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
 	f.target.Expect("SELECT convalidated FROM pg_constraint WHERE contype = 'c'", "f")
 }
+
+func TestDefaultPrivilegesDoNotReachMigratedViews(t *testing.T) {
+	f := newFixture(t, smallSchema+`; CREATE ROLE dashboard; CREATE VIEW second AS TABLE orders; CREATE VIEW first AS TABLE second`)
+	f.source.MustRun(`DO $$ BEGIN CREATE ROLE ordex SUPERUSER LOGIN; EXCEPTION WHEN duplicate_object THEN END $$;
+		ALTER DEFAULT PRIVILEGES FOR ROLE ordex GRANT SELECT ON TABLES TO dashboard`)
+	f.startFollowing()
+	f.target.MustRun("CREATE TABLE later (id int)")
+	f.target.Expect("SELECT has_table_privilege('dashboard', 'first', 'SELECT'), has_table_privilege('dashboard', 'later', 'SELECT')", "f|t")
+}

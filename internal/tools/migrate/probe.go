@@ -17,6 +17,8 @@ import (
 const (
 	defaultRemedy     = "Rewrite or drop it in the source."
 	applicationRemedy = "Move its logic into the application, and drop it."
+
+	defaultPrivilegesKind = "default privileges of"
 )
 
 // remedies has the advice for each kind of object that needs more than defaultRemedy.
@@ -96,7 +98,13 @@ func (p *prober) createSchema(ctx context.Context, roles []*roleObject, objects 
 	if lateIndex < 0 {
 		lateIndex = len(objects)
 	}
-	ordered := p.createObjects(ctx, objects[:lateIndex])
+	// The default privileges follow every relation, also a postponed view, which would otherwise get them.
+	defaultsIndex := slices.IndexFunc(objects[:lateIndex], func(o *object) bool { return o.Kind == defaultPrivilegesKind })
+	if defaultsIndex < 0 {
+		defaultsIndex = lateIndex
+	}
+	ordered := p.createObjects(ctx, objects[:defaultsIndex])
+	ordered = append(ordered, p.createObjects(ctx, objects[defaultsIndex:lateIndex])...)
 	p.execute(ctx, "SAVEPOINT before_rows")
 	ordered = append(ordered, p.createObjects(ctx, objects[lateIndex:])...)
 	p.execute(ctx, "ROLLBACK TO before_rows")
