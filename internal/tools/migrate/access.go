@@ -73,6 +73,9 @@ func (s *session) revokeLostAccess(ctx context.Context) error {
 	for _, role := range roles {
 		statements = slices.DeleteFunc(statements, func(statement string) bool { return slices.Contains(role.Revocations, statement) })
 	}
+	for _, statement := range statements {
+		s.reportProgress("Repeating a change of the source's roles: %s", statement)
+	}
 	for _, role := range roles {
 		if digest := record.VerifierDigests[role.Name]; canReadVerifiers && role.Kind == "role" && digest != "" && digest != role.getVerifierDigest() {
 			// The target refuses an MD5 verifier.

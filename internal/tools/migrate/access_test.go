@@ -104,3 +104,14 @@ func TestDefaultPrivilegesDoNotReachMigratedViews(t *testing.T) {
 	f.target.MustRun("CREATE TABLE later (id int)")
 	f.target.Expect("SELECT has_table_privilege('dashboard', 'first', 'SELECT'), has_table_privilege('dashboard', 'later', 'SELECT')", "f|t")
 }
+
+func TestCutoverRevokesExpiredLoginsButIgnoresLimitOfDatabase(t *testing.T) {
+	f := newFixture(t, smallSchema+"; CREATE ROLE app LOGIN; CREATE ROLE contractor LOGIN; CREATE ROLE intern LOGIN")
+	f.startFollowing()
+	f.source.MustRun("ALTER ROLE contractor VALID UNTIL '2001-01-01'; ALTER ROLE intern VALID UNTIL 'infinity'; ALTER DATABASE postgres CONNECTION LIMIT 0")
+	isReported := false
+	options := withHook(f.options, "Repeating a change of the source's roles: ALTER ROLE contractor NOLOGIN", func() { isReported = true })
+	require.NoError(t, Cutover(f.ctx, options, 0, ""))
+	f.target.Expect("SELECT rolname FROM pg_roles WHERE rolcanlogin AND NOT rolsuper ORDER BY 1", "app\nintern")
+	assert.True(t, isReported)
+}

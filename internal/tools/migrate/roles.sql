@@ -1,8 +1,11 @@
 -- The roles of the source and their settings, in the form of objects.sql. $1 maps names to password verifiers.
 -- A role never has more access than the original: its approximation cannot log in, and a membership that is restricted has no statement.
 WITH roles AS (
-	SELECT r.*, rolcanlogin AND (rolsuper OR rolconnlimit <> 0 AND datconnlimit <> 0 AND has_database_privilege(r.oid, d.oid, 'CONNECT')) AS can_connect
-	FROM pg_roles r, pg_database d WHERE rolname !~ '^pg_' AND datname = current_database()
+	-- The limit of the database is a way to stop the writes before the cutover, so it revokes no role's login.
+	SELECT r.*, may_connect AND (rolsuper OR datconnlimit <> 0) AS can_connect, may_connect AND (rolvaliduntil < now()) IS NOT TRUE AS has_login
+	FROM pg_roles r, pg_database d,
+		LATERAL (SELECT rolcanlogin AND (rolsuper OR rolconnlimit <> 0 AND has_database_privilege(r.oid, d.oid, 'CONNECT'))) access (may_connect)
+	WHERE rolname !~ '^pg_' AND datname = current_database()
 ), memberships AS (
 	-- Before PostgreSQL 16, a membership has neither option.
 	SELECT rolname, roleid, bool_or(coalesce((to_json(m) ->> 'inherit_option')::boolean, rolinherit)) AS can_inherit,
@@ -14,7 +17,7 @@ WITH roles AS (
 			'VALID UNTIL ' || quote_literal(nullif(rolvaliduntil, 'infinity')), 'PASSWORD ' || quote_literal($1::json ->> rolname::text)),
 			format('CREATE ROLE %I NOLOGIN', rolname)],
 			'note', CASE WHEN rolcanlogin AND NOT can_connect THEN 'it may not connect to this database, so it gets NOLOGIN' END,
-			array_remove(ARRAY[CASE WHEN can_connect THEN format('ALTER ROLE %I NOLOGIN', rolname) END, CASE WHEN rolsuper THEN format('ALTER ROLE %I NOSUPERUSER', rolname) END], NULL), NULL::json
+			array_remove(ARRAY[CASE WHEN has_login THEN format('ALTER ROLE %I NOLOGIN', rolname) END, CASE WHEN rolsuper THEN format('ALTER ROLE %I NOSUPERUSER', rolname) END], NULL), NULL::json
 		FROM roles
 	UNION ALL SELECT 1, 'connection limit of', quote_ident(rolname), NULL, 'note', NULL, NULL, NULL FROM roles WHERE can_connect AND NOT rolsuper AND rolconnlimit > 0
 	UNION ALL SELECT 2, 'membership of', format('%I in %s', rolname, roleid::regrole),
