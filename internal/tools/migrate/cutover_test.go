@@ -28,7 +28,8 @@ func TestSourceRefusesWritesAfterCutover(t *testing.T) {
 	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
 	require.NoError(t, start.wait())
 	for _, statement := range []string{"EXECUTE add_line", "UPDATE orders SET total = 0", "DELETE FROM log", "TRUNCATE orders", "INSERT INTO events VALUES (1)",
-		"INSERT INTO events_other VALUES (1)", "COPY log FROM '/dev/null'", "SET LOCAL session_replication_role = replica; DELETE FROM orders"} {
+		"INSERT INTO events_other VALUES (1)", "COPY log FROM '/dev/null'", "SET LOCAL session_replication_role = replica; DELETE FROM orders",
+		"SET LOCAL session_replication_role = replica; TRUNCATE orders"} {
 		assert.Contains(t, f.source.Run(statement), "ERROR 25006", statement)
 	}
 	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
@@ -36,6 +37,31 @@ func TestSourceRefusesWritesAfterCutover(t *testing.T) {
 	f.source.MustRun("DROP SCHEMA " + f.target.MustRun("SELECT replace(name, 'migration', 'cutover') FROM ordex_migration.state") + " CASCADE; DELETE FROM log")
 	assert.ErrorContains(t, Cutover(f.ctx, f.options, 0, ""), "has been writable since")
 	assert.ErrorContains(t, Start(f.ctx, f.options, false), "has been writable since")
+}
+
+func TestSourceRefusesWritesOfItsSubscriptionsAfterCutover(t *testing.T) {
+	const schema = "CREATE TABLE prices (id int PRIMARY KEY)"
+	f := newFixture(t, schema+" PARTITION BY LIST (id); CREATE TABLE prices_other PARTITION OF prices DEFAULT")
+	upstreamDSN := clustertest.StartPostgres(t, sourceServerSettings...).DSN
+	upstream := sqltest.Connect(t, upstreamDSN)
+	upstream.MustRun(schema + "; CREATE PUBLICATION feed FOR TABLE prices")
+	f.source.MustRun("CREATE SUBSCRIPTION feed CONNECTION '" + upstreamDSN + "' PUBLICATION feed WITH (copy_data = false, disable_on_error)")
+	f.startFollowing()
+	require.NoError(t, Cutover(f.ctx, f.options, 0, f.options.TargetDSNs[0]))
+	upstream.MustRun("INSERT INTO prices VALUES (1)")
+	f.source.WaitUntil("SELECT NOT subenabled OR EXISTS (TABLE prices) FROM pg_subscription WHERE subname = 'feed'", "t")
+	f.source.Expect("SELECT count(*) FROM prices", "0")
+	f.target.MustRun("INSERT INTO prices VALUES (2)")
+	f.source.WaitUntil("TABLE prices", "2")
+}
+
+func TestCutoverLetsEventTriggersWrite(t *testing.T) {
+	f := newFixture(t, smallSchema+`; CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+			INSERT INTO public.log SELECT command_tag FROM pg_event_trigger_ddl_commands(); END $$;
+		CREATE EVENT TRIGGER log_ddl ON ddl_command_end EXECUTE FUNCTION log_ddl()`)
+	f.startFollowing()
+	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+	f.source.Expect("DELETE FROM log", "ERROR 25006")
 }
 
 func TestFailedCutoverLeavesSourceWritable(t *testing.T) {

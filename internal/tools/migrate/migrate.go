@@ -70,9 +70,10 @@ var commonSettings = map[string]string{
 }
 
 // sourceSettings make the source notice a lost client by TCP, so that a slow target does not end the stream.
+// The fence must let the writes of event triggers pass, which the statements of the migration fire.
 var sourceSettings = map[string]string{
 	"idle_session_timeout": "0", "wal_sender_timeout": "0", "tcp_keepalives_idle": "15", "tcp_keepalives_interval": "5", "tcp_keepalives_count": "3",
-	"synchronize_seqscans": "off", "synchronous_commit": "local",
+	"synchronize_seqscans": "off", "synchronous_commit": "local", "ordex.allow_writes": "on",
 }
 
 // targetSettings turn the actions of foreign keys off, since the source sends their effects.
