@@ -39,6 +39,8 @@ type accessRecord struct {
 	Revocations []string
 	// VerifierDigests has the roles that the migration has created, by their quoted names.
 	VerifierDigests map[string]string
+	// RoleNames has the created roles, apart from those whose password the user must set in the target.
+	RoleNames []string
 }
 
 func (r *roleObject) getVerifierDigest() string {
@@ -54,13 +56,65 @@ func newAccessRecord(roles []*roleObject) accessRecord {
 		if role.AcceptedStatement != "" && role.Verifier != "" {
 			record.VerifierDigests[role.Name] = role.getVerifierDigest()
 		}
+		if role.Kind == "role" && role.AcceptedStatement != "" &&
+			(strings.Contains(role.AcceptedStatement, " PASSWORD ") || !slices.Contains(role.Revocations, "ALTER ROLE "+role.Name+" NOLOGIN")) {
+			record.RoleNames = append(record.RoleNames, role.Name)
+		}
 	}
 	return record
 }
 
+func (s *session) loadAccessRecord(ctx context.Context) (accessRecord, error) {
+	return queryValue[accessRecord](ctx, s.target, "SELECT access_record::json FROM ordex_migration.state")
+}
+
+// dropRoles runs in the transaction of Cancel. A later migration would leave the roles as they are, with access that the
+// source may have revoked by then.
+func (s *session) dropRoles(ctx context.Context, record accessRecord) error {
+	p := &prober{target: s.target}
+	for _, o := range s.objects {
+		if o.Kind == defaultPrivilegesKind && o.AcceptedStatement != "" {
+			grant := strings.TrimSuffix(o.AcceptedStatement, " TO "+o.Name)
+			index := strings.LastIndex(grant, " GRANT ")
+			// The target refuses this only if the user has dropped a role or a schema that it names.
+			_ = p.tryStatement(ctx, grant[:index]+" REVOKE "+grant[index+len(" GRANT "):]+" FROM "+o.Name, true)
+		}
+	}
+	for _, name := range record.RoleNames {
+		p.execute(ctx, "SAVEPOINT drop_role")
+		for _, statement := range s.listDetachingStatements(name) {
+			_ = p.tryStatement(ctx, statement, true) // DROP ROLE reports what remains.
+		}
+		if refusal := p.tryStatement(ctx, "DROP ROLE IF EXISTS "+name, true); refusal != nil && p.err == nil {
+			s.reportProgress("Role %s stays, and another migration would leave it as it is: %s", name, getMessage(refusal))
+			p.execute(ctx, "ROLLBACK TO drop_role")
+		}
+		p.execute(ctx, "RELEASE drop_role")
+	}
+	return p.err
+}
+
+// listDetachingStatements returns those that take from a role what the migration gave it on the objects that Cancel keeps.
+func (s *session) listDetachingStatements(roleName string) []string {
+	statements, isKept := []string{"REVOKE CREATE ON DATABASE ordex FROM " + roleName}, map[string]bool{}
+	for _, o := range s.objects {
+		switch kind := o.getPrivilegeKind(); {
+		case o.Kind == "schema" || o.IsExisting:
+			// A view would read with the privileges of a superuser.
+			isKept[o.String()] = !strings.HasSuffix(o.Kind, "view")
+			if kind != "" {
+				statements = append(statements, "REVOKE ALL ON "+kind+" "+o.Name+" FROM "+roleName)
+			}
+		case o.Kind == "owner of" && isKept[o.Name] && strings.HasSuffix(o.AcceptedStatement, " OWNER TO "+roleName):
+			statements = append(statements, "ALTER "+o.Name+" OWNER TO CURRENT_USER")
+		}
+	}
+	return statements
+}
+
 // revokeLostAccess takes from the roles of the target what they have lost in the source during the migration, a password included.
 func (s *session) revokeLostAccess(ctx context.Context) error {
-	record, err := queryValue[accessRecord](ctx, s.target, "SELECT access_record::json FROM ordex_migration.state")
+	record, err := s.loadAccessRecord(ctx)
 	if err != nil {
 		return err
 	}
@@ -139,6 +193,7 @@ func (s *session) listRoles(ctx context.Context, p *prober) ([]*roleObject, erro
 
 // createRoles mostly reports notes. Roles belong to the whole server, so many may not concern this database.
 func (p *prober) createRoles(ctx context.Context, roles []*roleObject) {
+	p.checkMemberships(ctx, roles)
 	p.earlierGrantees = []string{"PUBLIC"}
 	for _, role := range roles {
 		if setting := role.Setting; setting != nil {
@@ -147,6 +202,9 @@ func (p *prober) createRoles(ctx context.Context, roles []*roleObject) {
 		switch refusal := p.createObject(ctx, &role.object); {
 		case role.IsExisting && role.Kind == "role":
 			p.earlierGrantees = append(p.earlierGrantees, role.Name)
+			if role.Verifier != "" && role.Name != p.target.Config().User {
+				p.addFinding(SeverityNote, role.String(), "it exists in Ordex, and keeps its password", "Drop it in Ordex to get the password of the source.")
+			}
 		case role.IsExisting:
 		case role.Problem != "" && role.AcceptedStatement != "":
 			p.addFinding(role.Severity, role.String(), role.Problem, remedies[role.Kind])
@@ -161,15 +219,40 @@ func (p *prober) createRoles(ctx context.Context, roles []*roleObject) {
 // revokePrivileges takes from PUBLIC and the source's roles what they have on o without a grant of the source: by the
 // target's defaults, or from an earlier migration.
 func (p *prober) revokePrivileges(ctx context.Context, o *object) {
-	kind := o.Kind
-	if slices.Contains([]string{"table", "view", "materialized view"}, kind) {
-		kind = "table"
-	} else if kind == "identity" && !o.IsExisting {
-		kind = "sequence"
-	} else if kind != "schema" && kind != "sequence" {
-		return
-	}
-	if p.err == nil && o.isInTarget() {
+	if kind := o.getPrivilegeKind(); kind != "" && p.err == nil && o.isInTarget() {
 		p.err = executeDefinition(ctx, p.target, "REVOKE ALL ON "+kind+" "+o.Name+" FROM "+strings.Join(p.earlierGrantees, ", "))
 	}
+}
+
+// getPrivilegeKind returns the word for o in GRANT, or "".
+func (o *object) getPrivilegeKind() string {
+	switch {
+	case slices.Contains([]string{"table", "view", "materialized view"}, o.Kind):
+		return "table"
+	case o.Kind == "identity" && !o.IsExisting:
+		return "sequence"
+	case o.Kind == "schema" || o.Kind == "sequence":
+		return o.Kind
+	}
+	return ""
+}
+
+// checkMemberships reports those between roles of the source that only the target has.
+func (p *prober) checkMemberships(ctx context.Context, roles []*roleObject) {
+	if p.err != nil {
+		return
+	}
+	isInSource := map[string]bool{}
+	for _, role := range roles {
+		isInSource[role.String()] = true
+	}
+	var memberName, groupName string
+	rows, _ := p.target.Query(ctx, `SELECT member::regrole::text, roleid::regrole::text
+		FROM pg_auth_members JOIN pg_roles r ON r.oid = member WHERE NOT rolsuper ORDER BY 1, 2`) // ForEachRow returns the error.
+	_, p.err = pgx.ForEachRow(rows, []any{&memberName, &groupName}, func() error {
+		if name := "membership of " + memberName + " in " + groupName; isInSource["role "+memberName] && isInSource["role "+groupName] && !isInSource[name] {
+			p.addFinding(SeverityUnsupported, name, "it exists in Ordex, but not in the source", "Revoke it in Ordex. Otherwise it stays.")
+		}
+		return nil
+	})
 }

@@ -115,3 +115,21 @@ func TestCutoverRevokesExpiredLoginsButIgnoresLimitOfDatabase(t *testing.T) {
 	f.target.Expect("SELECT rolname FROM pg_roles WHERE rolcanlogin AND NOT rolsuper ORDER BY 1", "app\nintern")
 	assert.True(t, isReported)
 }
+
+func TestMigrationAfterCancelHasCurrentAccess(t *testing.T) {
+	f := newFixture(t, smallSchema+`; CREATE ROLE staff; CREATE ROLE "the app" LOGIN PASSWORD 'leaked' IN ROLE staff; CREATE ROLE author PASSWORD 'secret';
+		CREATE ROLE clerk LOGIN IN ROLE author; CREATE SCHEMA shop AUTHORIZATION "the app"; GRANT USAGE ON SCHEMA shop TO staff; GRANT SELECT ON orders TO staff;
+		GRANT CREATE ON DATABASE postgres TO "the app"; ALTER TABLE orders OWNER TO "the app";
+		ALTER DEFAULT PRIVILEGES FOR ROLE "the app" IN SCHEMA shop GRANT SELECT, INSERT ON TABLES TO staff`)
+	f.target.MustRun("CREATE TABLE orders (id int PRIMARY KEY, status text, total int)")
+	f.copyAndStop()
+	f.target.MustRun("ALTER ROLE clerk PASSWORD 'secret'; CREATE TABLE drafts (id int); ALTER TABLE drafts OWNER TO author")
+	require.NoError(t, Cancel(f.ctx, f.options))
+	f.target.Expect("SELECT rolname FROM pg_roles WHERE NOT rolsuper AND rolname !~ '^pg_' ORDER BY 1", "author\nclerk")
+
+	f.source.MustRun(`REVOKE staff FROM "the app"; ALTER ROLE "the app" PASSWORD 'secret'; REVOKE author FROM clerk`)
+	assert.Subset(t, f.listFindings(), []string{"unsupported: membership of clerk in author", "note: role author"})
+	f.startFollowing()
+	f.connectToTarget("the app").Expect("SELECT pg_has_role('staff', 'MEMBER')", "f")
+	f.connectToTarget("clerk").Expect("SELECT 1", "1")
+}

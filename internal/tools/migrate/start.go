@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/tools/importer"
 )
@@ -201,7 +203,7 @@ func (s *session) waitForStart(ctx context.Context, isReached func() bool) error
 	})
 }
 
-// Cancel abandons a migration before its cutover, or after its failback. It restores the source, and drops the relations and types that Start has created.
+// Cancel abandons a migration before its cutover, or after its failback. It restores the source, and drops the relations, types and roles that Start has created.
 func Cancel(ctx context.Context, options Options) error {
 	return options.runAttempts(ctx, maxAttemptCount, func(s *session) error {
 		if err := s.loadMigration(ctx, ""); err != nil {
@@ -227,7 +229,16 @@ func Cancel(ctx context.Context, options Options) error {
 				return err
 			}
 		}
-		return executeStatement(ctx, s.target, s.formatDropStatements())
+		record, err := s.loadAccessRecord(ctx)
+		if err != nil {
+			return err
+		}
+		return pgx.BeginFunc(ctx, s.target, func(pgx.Tx) error {
+			if err := executeStatement(ctx, s.target, s.formatDropStatements()); err != nil {
+				return err
+			}
+			return s.dropRoles(ctx, record)
+		})
 	})
 }
 
