@@ -141,7 +141,7 @@ func TestSourceWithOtherHistoryIsRefused(t *testing.T) {
 }
 
 func TestMigrationOfVersion4IsResumed(t *testing.T) {
-	f := newFixture(t, smallSchema)
+	f := newFixture(t, smallSchema+"; ALTER TABLE log OWNER TO pg_database_owner")
 	start := exec.CommandContext(f.ctx, clustertest.BuildRelease(t, clustertest.Version4Commit), "migrate", "start", "--source", f.options.SourceDSN, "--dsn", f.options.TargetDSNs[0])
 	require.NoError(t, start.Start())
 	f.target.WaitUntil("SELECT count(*) FROM pg_namespace WHERE nspname = 'ordex_migration'", "1")

@@ -47,6 +47,12 @@ func (o *object) String() string { return o.Kind + " " + o.Name }
 
 func (o *object) isInTarget() bool { return o.AcceptedStatement != "" || o.IsExisting }
 
+// isOwnedByDatabaseOwner reports whether o gives a table, a sequence or a type of pg_database_owner to the owner of the database.
+// objects.sql writes the kind in upper case only for those.
+func (o *object) isOwnedByDatabaseOwner() bool {
+	return o.Kind == "owner of" && slices.Contains([]string{"TABLE", "SEQUENCE", "TYPE"}, strings.Fields(o.Statements[0])[1])
+}
+
 func (o *object) hasMigratedRows() bool {
 	return o.Table != nil && o.isInTarget() && len(o.Table.Columns) > 0
 }
@@ -215,7 +221,9 @@ func (s *session) compareSchema(ctx context.Context) (suspectTables []*table, er
 	for _, o := range objects {
 		fingerprint := o.getFingerprint()
 		original := originals[fingerprint]
-		if original == nil {
+		if original == nil && o.isOwnedByDatabaseOwner() {
+			continue // Release 0.4 did not record it. After a real change, the previous owner is missing.
+		} else if original == nil {
 			return nil, newSchemaChangeError("%s was created or altered", o)
 		}
 		isCurrent[fingerprint] = true
