@@ -5,9 +5,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
+	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 )
 
 // dumpAndClear returns the dump of a cluster after script, and then runs clearScript there.
@@ -66,4 +68,17 @@ func TestInterruptedRefreshFailsRestore(t *testing.T) {
 	sqltest.Connect(t, dsn).Expect("SELECT current_setting('lock_timeout')", "0")
 	_, err := Restore(t.Context(), dsn, strings.NewReader(text), 2)
 	require.NoError(t, err)
+}
+
+func TestOnlyErrorsOfQueryLeaveViewUnpopulated(t *testing.T) {
+	t.Parallel()
+	connection, err := sqlclient.Connect(t.Context(), sqltest.StartCluster(t).DSNs[0])
+	require.NoError(t, err)
+	defer connection.Close(t.Context())
+	r := &restorer{connections: make(chan *pgconn.PgConn, 1)}
+	r.connections <- connection
+	for code, expectedCode := range map[string]string{"22012": "", "55000": "", "58000": "58000", "72000": "72000", "53100": "53100", "55P03": "55P03"} {
+		err := r.refreshView(t.Context(), "DO $$ BEGIN RAISE EXCEPTION 'failed' USING ERRCODE = '"+code+"'; END $$")
+		require.Equal(t, expectedCode, sqlclient.GetSQLState(err), code)
+	}
 }

@@ -117,7 +117,9 @@ func (r *restorer) refreshView(ctx context.Context, statement string) error {
 	for attemptCount := 1; sqlclient.GetSQLState(err) == pgerrcode.SerializationFailure && attemptCount < maxBatchAttempts; attemptCount++ {
 		err = r.executeStatement(ctx, statement, nil)
 	}
-	if code := sqlclient.GetSQLState(err); code == "" || isOutcomeUnknown(code) || pgerrcode.IsTransactionRollback(code) {
+	code := sqlclient.GetSQLState(err)
+	isClusterFailure := pgerrcode.IsSystemError(code) || slices.Contains([]string{pgerrcode.SnapshotTooOld, pgerrcode.DiskFull, pgerrcode.LockNotAvailable}, code)
+	if code == "" || isClusterFailure || isOutcomeUnknown(code) || pgerrcode.IsTransactionRollback(code) {
 		return err
 	}
 	slog.Warn("a materialized view stays unpopulated", "statement", strings.TrimSpace(statement), "error", err)
