@@ -159,7 +159,7 @@ func checkUnknownHeaders(files []*inputFile, scans []fileScan) error {
 	}
 	unknown := scans[unknownIndex]
 	for index, scan := range scans {
-		if scan.header != "" && !slices.Equal(scan.config.SplitHeader(scan.header), unknown.config.SplitHeader(unknown.header)) {
+		if scan.header != "" && !slices.EqualFunc(scan.config.SplitHeader(scan.header), unknown.config.SplitHeader(unknown.header), strings.EqualFold) {
 			return fmt.Errorf("the first line of %s, %.80q, names no column and differs from that of %s, so one may be a row: give each file a header",
 				files[unknownIndex].name, unknown.header, files[index].name)
 		}

@@ -24,6 +24,7 @@ func TestHeadersLineEndingsAndEmptyRows(t *testing.T) {
 		"missing_header":        {content: "1,a,x\n2,b,y\n", expectedError: "names none of the columns"},
 		"listed_other_names":    {columns: "id full_name city", content: "id,Kunde,Ort\n1,a,x\n", expectedRows: "1|a|x"},
 		"listed_without_header": {columns: "id city", content: "1,x\n2,y\n", expectedError: "has a number, so it may be a row"},
+		"listed_in_two_cases":   {definition: "a text, b text", columns: "a b", content: "Name,City\nc,d\n\fname,city\ng,h\n", expectedRows: "c|d\ng|h"},
 		"divided_file":          {definition: "a text, b text", columns: "a b", content: "a,b\nc,d\n\fe,f\ng,h\n", expectedError: "so one may be a row"},
 		"spaces":                {content: "id, full_name, city\n1, a, x\n", expectedRows: "1| a| x", expectedWarning: "spaces around"},
 		"all_quoted":            {definition: "a int, b text", content: `"a","b"` + "\n" + `"1",""`, expectedRows: "1|", expectedWarning: "--force-null"},
