@@ -64,7 +64,7 @@ func (c *comparer) visitLines(ctx context.Context, t *table, scan tableScan, vis
 		}
 	}
 	startQueries(c.source, scan.partQueries, 1, &sourceCount)
-	startQueries(c.target, []string{fmt.Sprintf("SELECT %s FROM %s", formatColumnNames(t.Columns, ""), t.Name)}, -1, &targetCount)
+	startQueries(c.target, []string{t.formatTargetQuery()}, -1, &targetCount)
 	err = group.Wait()
 	return sourceCount, targetCount, err
 }

@@ -63,6 +63,11 @@ func (s *session) listCurrentTables(ctx context.Context, includesGenerated bool)
 		}
 		if columnNames != nil {
 			t.matchColumns(columnNames, original, includesGenerated)
+			if original != nil {
+				if err := s.matchSpellings(ctx, t, original.Table.Columns); err != nil {
+					return nil, err
+				}
+			}
 			tables = append(tables, t)
 		} else if original != nil && len(original.Table.Columns) > 0 {
 			tables = append(tables, &table{Name: t.Name, schemaDifferences: []string{"the table is missing in Ordex"}})

@@ -96,3 +96,14 @@ func TestMigrationAfterFailbackCopiesAgain(t *testing.T) {
 	f.cutOverWithFailback()
 	f.assertEqualResults("TABLE orders")
 }
+
+func TestFailbackAcceptsOtherSpellingsOfColumnsThatBecameText(t *testing.T) {
+	f := newFixture(t, "CREATE TABLE devices (address macaddr PRIMARY KEY, host inet, location point)")
+	f.cutOverWithFailback()
+	f.target.MustRun("INSERT INTO devices VALUES ('08:00:2B:01:02:03', '10.0.0.1/32', '(1, 2)'), ('08:00:2b:01:02:04', '10.0.0.2', NULL)")
+	f.source.WaitUntil("SELECT count(*) FROM devices", "2")
+	f.source.MustRun("SET LOCAL ordex.allow_writes = on; UPDATE devices SET location = '(1,3)' WHERE host = '10.0.0.1'")
+	require.ErrorContains(t, Failback(f.ctx, f.options, 0), "column location is '(1,3)' in the source, and '(1,2)' in Ordex")
+	f.source.MustRun("SET LOCAL ordex.allow_writes = on; UPDATE devices SET location = '(1,2)' WHERE host = '10.0.0.1'")
+	require.NoError(t, Failback(f.ctx, f.options, 0))
+}

@@ -76,6 +76,8 @@ type table struct {
 	SnapshotPosition pglogrepl.LSN
 	// schemaDifferences describes how the definitions of the two databases differ after the cutover.
 	schemaDifferences []string
+	// targetExpressions has, by name, what a comparison after the cutover reads in the target instead of a column.
+	targetExpressions map[string]string
 }
 
 type sourceColumn struct {
