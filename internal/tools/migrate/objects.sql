@@ -56,6 +56,8 @@ WITH schemas AS (
 					JOIN pg_collation c ON c.oid = ANY (partcollation)
 					WHERE NOT collisdeterministic OR partstrat = 'r' AND (getdatabaseencoding() NOT IN ('UTF8', 'SQL_ASCII', 'LATIN1')
 						OR CASE collprovider WHEN 'd' THEN 'a' < 'B' ELSE collname NOT IN ('C', 'POSIX') END)),
+				'HasTextExpression', EXISTS (SELECT FROM pg_partition_ancestors(m.oid) JOIN pg_partitioned_table ON partrelid = relid AND relid <> m.oid
+					WHERE partexprs::text ~ ':inputcollid [1-9]'),
 				'ColumnNames', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = m.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
 				'ColumnVersions', (SELECT string_agg(xmin::text, ' ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = m.oid AND attnum > 0 AND NOT attisdropped),
 				'Identity', CASE m.relreplident WHEN 'd' THEN 'DEFAULT' WHEN 'f' THEN 'FULL' ELSE coalesce('USING INDEX ' || quote_ident(identity.relname), 'NOTHING') END,

@@ -34,7 +34,7 @@ func (s *session) checkRewrite(ctx context.Context, before, after member) (isSus
 	return true, err
 }
 
-// checkSchemaAndRewrites is checkSchemaUnchanged, and also compares the rows of the tables that checkRewrite suspects.
+// checkSchemaAndRewrites is checkSchemaUnchanged, and also compares the rows of the tables that compareSchema suspects.
 func (s *session) checkSchemaAndRewrites(ctx context.Context) error {
 	suspectTables, err := s.compareSchema(ctx)
 	if err != nil {

@@ -100,6 +100,8 @@ type member struct {
 	// Condition selects the rows of a partition. With HasCollatedBounds it selects others in the target, which compares text by its bytes in UTF-8.
 	Condition         string
 	HasCollatedBounds bool
+	// HasTextExpression is set if Condition has a function of text, such as lower, whose result can depend on the source's locale.
+	HasTextExpression bool
 	// ColumnNames is in the member's own order.
 	ColumnNames []string
 	// Both change when ALTER COLUMN TYPE rewrites the rows, which the source does not publish.
@@ -206,7 +208,8 @@ func (s *session) checkSchemaUnchanged(ctx context.Context) error {
 	return err
 }
 
-// compareSchema compares the catalogs, since the source publishes no schema change. It returns the tables that checkRewrite suspects.
+// compareSchema compares the catalogs, since the source publishes no schema change. It returns the tables that checkRewrite suspects,
+// and those in which the truncation of a partition may have deleted other rows.
 func (s *session) compareSchema(ctx context.Context) (suspectTables []*table, err error) {
 	objects, err := s.listSourceObjects(ctx)
 	if err != nil && !isTransient(err) {
@@ -236,7 +239,7 @@ func (s *session) compareSchema(ctx context.Context) (suspectTables []*table, er
 			}
 			if isSuspect, err := s.checkRewrite(ctx, before, after); err != nil {
 				return nil, err
-			} else if isSuspect {
+			} else if isSuspect || after.HasTextExpression && before.Filenode != after.Filenode {
 				suspectTables = append(suspectTables, original.Table)
 			}
 		}

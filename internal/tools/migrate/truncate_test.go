@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 )
 
@@ -101,4 +102,15 @@ func TestTruncationsOfBatchAreMerged(t *testing.T) {
 	// The batch may be retried.
 	assert.Positive(t, truncationCount.Load())
 	assert.Less(t, truncationCount.Load(), int64(20))
+}
+
+func TestTruncationThatDependsOnLocaleFailsCutover(t *testing.T) {
+	t.Parallel()
+	dsn := clustertest.StartPostgres(t, sourceServerSettings...).DSN
+	sqltest.Connect(t, dsn).MustRun("CREATE DATABASE plain TEMPLATE template0 LOCALE_PROVIDER libc LOCALE 'C'")
+	f := newFixtureWithSource(t, dsn+"&dbname=plain", `CREATE TABLE words (name text) PARTITION BY LIST (lower(name));
+		CREATE TABLE words_e PARTITION OF words FOR VALUES IN ('é'); CREATE TABLE words_other PARTITION OF words DEFAULT; INSERT INTO words VALUES ('é'), ('É')`)
+	f.startFollowing()
+	f.source.MustRun("TRUNCATE words_e")
+	require.ErrorContains(t, Cutover(f.ctx, f.options, 0, ""), "row (name)=(É) is missing in Ordex")
 }
