@@ -9,7 +9,8 @@
   the types have no common order.
 - **First attempt:** An independent reviewer (a model) found two gaps. `amount / 100` became an integer division, so the implicit casts of
   numbers are written out where an operation would change its type. A literal that is invalid as the new type hid the later ones, so
-  the expression is bound again after each round of casts.
+  the expression is bound again after each round of casts. It also saw patterns and `IN` lists change with the padding of `char(n)`, so such a
+  column gets PostgreSQL's cast to `text`.
 - **Rejected:** Storing the types, which changes the format. Refusing whatever PostgreSQL refuses: `WHERE state = 'open'` survives a change
   between enums and text correctly.
 - **Test:** `converted_literals.sql`, `TestEqualityWithLiteralSurvivesTypeChange`.

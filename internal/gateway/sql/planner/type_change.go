@@ -33,11 +33,32 @@ func ParseForTypeChange(ctx *expr.Context, definition catalog.Definition, table,
 	// An error ends the binding early, and a cast may avoid it. The caller reports one that remains.
 	for hasChanged := true; hasChanged && err == nil; {
 		current, _ := findTypes(root, next)
-		if hasChanged = keepOperandTypes(root, previous.nodeTypes, current.nodeTypes); !hasChanged {
+		hasChanged = keepUnpaddedOperands(root, previous.nodeTypes, current.nodeTypes) || keepOperandTypes(root, previous.nodeTypes, current.nodeTypes)
+		if !hasChanged {
 			hasChanged, err = keepLiteralTypes(ctx, root, previous.assignedTypes, current.assignedTypes)
 		}
 	}
 	return root, err
+}
+
+// keepUnpaddedOperands casts a column that becomes char(n) to text where PostgreSQL's stored form compares it as text: every varchar,
+// and a text before IN. It removes those columns from oldTypes.
+func keepUnpaddedOperands(root *pg.Node, oldTypes, newTypes map[*pg.Node]types.Type) (hasChanged bool) {
+	castColumn := func(node *pg.Node, oldKind types.Kind) {
+		if node.GetColumnRef() != nil && oldTypes[node] == (types.Type{Kind: oldKind}) && newTypes[node].Kind == types.KindBpchar {
+			wrapInCast(node, "text")
+			delete(oldTypes, node)
+			hasChanged = true
+		}
+	}
+	syntaxtree.Walk(root, func(node *pg.Node) bool {
+		if node.GetAExpr().GetKind() == pg.A_Expr_Kind_AEXPR_IN {
+			castColumn(node.GetAExpr().Lexpr, types.KindText)
+		}
+		castColumn(node, types.KindVarchar)
+		return true
+	})
+	return hasChanged
 }
 
 // keepOperandTypes writes out the implicit casts of the numbers in each operation that would get another type, as PostgreSQL does.
@@ -139,7 +160,8 @@ func haveSameOrder(left, right types.Type) bool {
 		return false
 	}
 	left, right = left.Element(), right.Element()
-	return left.IsNumber() && right.IsNumber() || left.IsText() && right.IsText() || left.IsDateTime() && right.IsDateTime()
+	return left.IsNumber() && right.IsNumber() || left.IsText() && right.IsText() || left.IsDateTime() && right.IsDateTime() ||
+		left.Kind == types.KindTime && right.Kind == types.KindInterval
 }
 
 // hasTextualEquality reports whether equal values of t have the same text.

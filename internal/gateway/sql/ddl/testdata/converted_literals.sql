@@ -193,3 +193,24 @@ INSERT INTO literals VALUES (150, '2020-01-02')
 DROP TABLE literals
 CREATE TABLE literals (due date CHECK (due - '2020-01-01' IS NOT NULL)); ALTER TABLE literals ALTER due TYPE timestamp
 DROP TABLE literals
+
+-- Padding stays out of comparisons, and a time keeps its order as an interval.
+CREATE TABLE literals (value text CHECK (value IN ('a', 'b '))); ALTER TABLE literals ALTER value TYPE char(3)
+INSERT INTO literals VALUES ('a')
+INSERT INTO literals VALUES ('b')
+DROP TABLE literals
+CREATE TABLE literals (value varchar(3) CHECK (value NOT IN ('a', 'b '))); ALTER TABLE literals ALTER value TYPE char(3)
+INSERT INTO literals VALUES ('a')
+INSERT INTO literals VALUES ('b')
+DROP TABLE literals
+CREATE TABLE literals (value varchar(3) CHECK (value ~ '^a$' AND value LIKE 'a')); ALTER TABLE literals ALTER value TYPE char(3)
+INSERT INTO literals VALUES ('a')
+INSERT INTO literals VALUES ('b')
+DROP TABLE literals
+CREATE TABLE literals (value text CHECK (value ~ '^a$')); ALTER TABLE literals ALTER value TYPE char(3)
+INSERT INTO literals VALUES ('a')
+DROP TABLE literals
+CREATE TABLE literals (value time CHECK (value > '08:00')); ALTER TABLE literals ALTER value TYPE interval
+INSERT INTO literals VALUES ('07:00')
+INSERT INTO literals VALUES ('09:00')
+DROP TABLE literals
