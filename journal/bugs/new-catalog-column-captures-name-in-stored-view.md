@@ -6,5 +6,6 @@
 - **Fix:** If such a column could capture a name or join a row, the migration replaces the relation by a subquery of its columns in 0.3. A view that only
   binds with the later columns keeps them, since 0.4 could store one. Views that 0.4 has already bound stay as they are: their former meaning is not stored.
 - **Rejected on reading:** Hiding the columns only while the view is migrated. Each later use binds the text again.
+- **Regression:** The first fix also replaced a `WITH` query with such a name, as an independent tester of the fix (a model) found.
 - **Test:** `TestNewCatalogColumnsChangeNoViewOfVersion3` in `testing/upgrade`.
 - **Cost:** `pg_get_viewdef` shows the subquery.

@@ -17,11 +17,12 @@ func TestNewCatalogColumnsChangeNoViewOfVersion3(t *testing.T) {
 		CREATE VIEW in_join AS SELECT name FROM tasks JOIN pg_locks ON locktype = 'advisory' AND objid::bigint = key;
 		CREATE VIEW natural_join AS SELECT min(name) FROM tasks NATURAL JOIN pg_locks;
 		CREATE VIEW after_star AS SELECT *, 'last'::text AS marker FROM pg_class WHERE relname = 'tasks';
+		CREATE VIEW with_query AS WITH pg_locks AS (SELECT -1 AS pid) SELECT pid FROM (SELECT * FROM pg_locks) locks;
 		CREATE VIEW whole_row AS SELECT to_jsonb(l) ? 'key' AS has_key FROM pg_locks l WHERE locktype = 'advisory'`)
 	check := func(client *sqltest.Client) {
 		t.Helper()
 		client.MustRun("BEGIN; SELECT pg_advisory_xact_lock(42)")
-		client.Expect("SELECT *, (SELECT marker FROM after_star) FROM in_subquery, in_join, natural_join, whole_row", "billing|billing|billing|f|last")
+		client.Expect("SELECT *, (SELECT marker FROM after_star) FROM in_subquery, in_join, natural_join, with_query, whole_row", "billing|billing|billing|-1|f|last")
 		client.MustRun("ROLLBACK")
 	}
 	check(sqltest.Connect(t, c.DSNs[0]))
@@ -50,6 +51,8 @@ func TestOldGatewayReadsWhatVersion3Accepts(t *testing.T) {
 	client.MustRun("CREATE VIEW accepted AS SELECT count(tasks.key) FROM tasks, pg_locks WHERE EXISTS (SELECT * FROM pg_class)")
 	sqltest.Connect(t, c.DSNs[1]).Expect("TABLE accepted", "0")
 	client.Expect("TABLE accepted", "0")
+	client.MustRun(`CREATE VIEW names AS WITH pg_class AS (SELECT pg_catalog.pg_class.relname FROM pg_catalog.pg_class WHERE relname = 'tasks') SELECT * FROM pg_class`)
+	client.Expect("TABLE names", "tasks")
 	// Any setting that a role can store must leave it able to log in.
 	storedCount := 0
 	for setting := range strings.Lines(client.MustRun("SELECT name || ' = ' || quote_literal(setting) FROM pg_settings WHERE name NOT IN ('role', 'search_path', 'session_authorization')")) {

@@ -56,7 +56,7 @@ func (s *statement) restrictToVersion3(definer planner.Definer, query *pg.Node) 
 	if s.manager.storesBoundDefinitions() {
 		return query, nil
 	}
-	restricted := planner.HideVersion4Columns(query)
+	restricted := planner.HideVersion4Columns(s.schema, query)
 	if restricted == nil {
 		return query, nil
 	}

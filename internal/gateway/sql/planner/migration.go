@@ -112,7 +112,7 @@ func migrateView(schema *catalog.Catalog, object *catalog.Object) {
 		}
 	}
 	// At cluster version 3, a gateway of release 0.4 could store a view that needs the later columns.
-	if restricted := HideVersion4Columns(query); restricted == nil || migrator.migrateQuery(schema, object, restricted) != nil {
+	if restricted := HideVersion4Columns(nil, query); restricted == nil || migrator.migrateQuery(schema, object, restricted) != nil {
 		_ = migrator.migrateQuery(schema, object, query)
 	}
 }
