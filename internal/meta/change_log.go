@@ -41,9 +41,10 @@ func (l *leader) listSlots(ctx context.Context, _ *metapb.Empty) (*metapb.SlotLi
 }
 
 // confirmPresent returns a time of this call, with the timestamp that was the latest then.
-func (l *leader) confirmPresent(ctx context.Context) (commitclock.Sample, error) {
+// It logs a sample unless the clock has one after readTime, so that a later leader whose clock is behind does not pass that time unnoticed.
+func (l *leader) confirmPresent(ctx context.Context, readTime int64) (commitclock.Sample, error) {
 	present, term, hasStep := l.machine.ObservePresent()
-	if hasStep {
+	if hasStep || readTime <= present.Time && readTime > l.machine.GetLastSampleTime() {
 		if err := l.propose(ctx, metapb.MethodCollectGarbage, &metapb.CollectGarbageCommand{SamplesClock: true, MaxRecordCount: 1}, nil); err != nil {
 			return present, metapb.ErrRetry
 		}
@@ -56,7 +57,7 @@ func (l *leader) confirmPresent(ctx context.Context) (commitclock.Sample, error)
 }
 
 func (l *leader) readChangeInterval(ctx context.Context, request *metapb.ChangeIntervalRequest) (*metapb.ChangeIntervalReply, error) {
-	present, err := l.confirmPresent(ctx)
+	present, err := l.confirmPresent(ctx, math.MinInt64)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +68,7 @@ func (l *leader) getPastState(ctx context.Context, request *metapb.PastStateRequ
 	if err := wait.Sleep(ctx, commitclock.GetSettlingDelay(request.Time, l.readWallTime())); err != nil {
 		return nil, err
 	}
-	present, err := l.confirmPresent(ctx)
+	present, err := l.confirmPresent(ctx, request.Time)
 	if err != nil {
 		return nil, err
 	}

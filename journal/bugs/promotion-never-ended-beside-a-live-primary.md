@@ -6,5 +6,7 @@
   second.
 - **Fix:** The standby tries the numbers after the last log file, with no other request between two attempts, and then applies the files
   before its own.
-- **Test:** `TestPromotionOvertakesALivePrimary`.
-- **Cost:** A promotion that then meets a damaged file has already fenced the primary.
+- **Rejected:** Ending the archive after any applied file: an independent tester showed that a promotion which then met a damaged file had
+  fenced the primary. It waits until the standby has read to the end once.
+- **Test:** `TestPromotionThatMeetsDamageLeavesThePrimaryArchiving`, `TestPromotionOvertakesALivePrimary`.
+- **Cost:** Damage to a file of the last seconds is found only after the primary is fenced.

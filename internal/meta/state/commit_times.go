@@ -178,6 +178,13 @@ func (m *Machine) ListClockChunks() []*metapb.ClockChunk {
 	return m.getClockLocked(0).ListChunks()
 }
 
+// GetLastSampleTime returns the time of the latest commit, or 0.
+func (m *Machine) GetLastSampleTime() int64 {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.getClockLocked(m.state.view.Timestamp).GetLastTime()
+}
+
 // IsClockSampleDue reports whether the commit clock needs a sample.
 func (m *Machine) IsClockSampleDue() bool {
 	present, _, hasStep := m.ObservePresent()

@@ -122,3 +122,34 @@ func (a *archiveTest) requireListedTimesRestorable(expectedRangeCount int) {
 		a.requireRestorable(tableState{time: from}, tableState{time: from.Add(to.Sub(from) / 2)}, tableState{time: to})
 	}
 }
+
+func TestAnsweredTimeSurvivesAStepBetweenTwoLeaders(t *testing.T) {
+	runHistoryTest(t, []string{"--history-retention=1h"}, func(s *shop) {
+		time.Sleep(20 * time.Second)
+		readTime := time.Now()
+		s.connectAtCurrentTime().requireBalances(0, 0, 0)
+		for _, member := range s.metas {
+			member.crash(100)
+		}
+		s.clockOffset.Store(int64(-8 * time.Second))
+		for _, member := range s.metas {
+			member.restart()
+		}
+		s.incrementEverySecond(12)
+		s.execute("%s", formatReadTime(readTime))
+		s.requireSnapshotTooOld()
+	})
+}
+
+func TestListedTimeBeforeThatOfItsBaseIsRestorable(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		a := startArchiveCluster(t, t.TempDir(), 1)
+		a.clockOffset.Store(int64(30 * time.Second))
+		a.startArchiving(day)
+		a.clockOffset.Store(0)
+		expected := a.insertRow()
+		a.stopArchiving()
+		a.requireRestorable(expected)
+		a.requireListedTimesRestorable(1)
+	})
+}

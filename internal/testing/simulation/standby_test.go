@@ -227,3 +227,26 @@ func TestStandbyExportsItsLagUntilThePromotion(t *testing.T) {
 		require.Negative(t, readStandbyLag(t, primary.location))
 	})
 }
+
+func TestPromotionThatMeetsDamageLeavesThePrimaryArchiving(t *testing.T) {
+	runArchiveTest(t, day, func(primary *archiveTest) {
+		t, standby := primary.t, primary.startStandby()
+		standby.runWithoutGateways(func() {
+			for range 4 {
+				primary.insertRow()
+				time.Sleep(time.Second)
+			}
+			logPaths := slices.DeleteFunc(primary.listFiles(), func(path string) bool { return !strings.Contains(path, "/continuous/log/") })
+			require.NoError(t, os.Truncate(logPaths[len(logPaths)-2], 10))
+			require.ErrorContains(t, standby.admin.Promote(t.Context(), false), "--force")
+			// The follower learns of the promotion while it applies the intact files.
+			for _, gateway := range standby.gateways {
+				standby.network.SlowDown(gateway.address, 100*time.Millisecond)
+			}
+		})
+		time.Sleep(20 * time.Second)
+		status, err := primary.admin.GetStatus(t.Context())
+		require.NoError(t, err)
+		require.Empty(t, status.Slots[0].Problem)
+	})
+}

@@ -97,9 +97,11 @@ type Progress struct {
 	// log_bytes sums the uncompressed records.
 	LogBytes uint64 `protobuf:"varint,5,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
 	// clock_runs are the latest of all chains, oldest first. They are recorded from cluster version 5 on.
-	ClockRuns     []*metapb.ClockRun `protobuf:"bytes,6,rep,name=clock_runs,json=clockRuns,proto3" json:"clock_runs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClockRuns []*metapb.ClockRun `protobuf:"bytes,6,rep,name=clock_runs,json=clockRuns,proto3" json:"clock_runs,omitempty"`
+	// clock_log_number is the last file that clock_runs cover. A writer of cluster version 4 copies both unchanged.
+	ClockLogNumber uint64 `protobuf:"varint,7,opt,name=clock_log_number,json=clockLogNumber,proto3" json:"clock_log_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -172,6 +174,13 @@ func (x *Progress) GetClockRuns() []*metapb.ClockRun {
 		return x.ClockRuns
 	}
 	return nil
+}
+
+func (x *Progress) GetClockLogNumber() uint64 {
+	if x != nil {
+		return x.ClockLogNumber
+	}
+	return 0
 }
 
 // Export has some indexes at the timestamp of its manifest.
@@ -615,7 +624,7 @@ const file_internal_api_backup_continuous_archive_proto_rawDesc = "" +
 	"Definition\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\x06R\bstreamId\x12(\n" +
 	"\x10first_log_number\x18\x02 \x01(\x04R\x0efirstLogNumber\x12\x1c\n" +
-	"\tretention\x18\x03 \x01(\x03R\tretention\"\xdc\x01\n" +
+	"\tretention\x18\x03 \x01(\x03R\tretention\"\x86\x02\n" +
 	"\bProgress\x12\x1d\n" +
 	"\n" +
 	"log_number\x18\x01 \x01(\x04R\tlogNumber\x12\x1b\n" +
@@ -625,7 +634,8 @@ const file_internal_api_backup_continuous_archive_proto_rawDesc = "" +
 	"\felapsed_time\x18\x04 \x01(\x03R\velapsedTime\x12\x1b\n" +
 	"\tlog_bytes\x18\x05 \x01(\x04R\blogBytes\x123\n" +
 	"\n" +
-	"clock_runs\x18\x06 \x03(\v2\x14.ordex.meta.ClockRunR\tclockRuns\"u\n" +
+	"clock_runs\x18\x06 \x03(\v2\x14.ordex.meta.ClockRunR\tclockRuns\x12(\n" +
+	"\x10clock_log_number\x18\a \x01(\x04R\x0eclockLogNumber\"u\n" +
 	"\x06Export\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12\x1b\n" +
 	"\tindex_ids\x18\x02 \x03(\rR\bindexIds\x120\n" +

@@ -14,7 +14,10 @@ const maxClockRunCount = 256
 
 // RecordClock extends the clock runs by the interval of the log file of p.
 func (p *Progress) RecordClock(interval *metapb.ChangeInterval) {
-	runs := commitclock.Runs(p.ClockRuns)
+	var runs commitclock.Runs
+	if p.ClockLogNumber+1 == p.LogNumber {
+		runs = p.ClockRuns
+	}
 	if p.ChainStart == p.LogNumber {
 		firstTime := interval.EndTime
 		if len(interval.Clock) > 0 {
@@ -24,17 +27,44 @@ func (p *Progress) RecordClock(interval *metapb.ChangeInterval) {
 	}
 	runs.AddChunks(interval.Clock, p.LogNumber)
 	runs.Add(interval.EndTime, p.LogNumber)
-	p.ClockRuns = runs[max(len(runs)-maxClockRunCount, 0):]
+	p.ClockRuns, p.ClockLogNumber = runs[max(len(runs)-maxClockRunCount, 0):], p.LogNumber
+}
+
+// getCurrentRuns returns nil if the writer of p has not extended the runs.
+func (p *Progress) getCurrentRuns() commitclock.Runs {
+	if p.GetClockLogNumber() != p.GetLogNumber() {
+		return nil
+	}
+	return p.GetClockRuns()
+}
+
+// selectBaseByRun returns the newest base that precedes the moment at which a run passed targetTime, or nil.
+func selectBaseByRun(bases []*Base, runs commitclock.Runs, targetTime int64) (start *Base) {
+	index := slices.IndexFunc(runs, func(run *metapb.ClockRun) bool { return run.StartTime < targetTime && targetTime <= run.EndTime })
+	if index < 0 {
+		return nil
+	}
+	for _, base := range bases {
+		run, logNumber := runs[index], base.Progress.LogNumber
+		isBefore := logNumber < run.FirstLogNumber
+		if run.StartTime <= base.Time && base.Time <= run.EndTime {
+			isBefore = base.Time <= targetTime
+		}
+		if isBefore && (index+1 == len(runs) || logNumber < runs[index+1].FirstLogNumber) {
+			start = base
+		}
+	}
+	return start
 }
 
 // readClockRuns returns those of the last log file or, if that is damaged, those of the head.
 func (a *Archive) readClockRuns(ctx context.Context) (commitclock.Runs, error) {
 	last, err := a.ReadLastLog(ctx)
 	if !IsDamage(err) {
-		return last.GetProgress().GetClockRuns(), err
+		return last.GetProgress().getCurrentRuns(), err
 	}
 	head, err := a.readHead(ctx)
-	return head.GetClockRuns(), err
+	return head.getCurrentRuns(), err
 }
 
 // selectPassedTimes returns the parts of period that the clock has passed in its log files, and in no others.

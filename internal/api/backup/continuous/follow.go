@@ -46,6 +46,7 @@ func (a *Archive) PlanNextFiles(ctx context.Context, standby *Standby, logNumber
 		case standby.follows(progress):
 			plan.addLog(file, commitclock.Sample{Time: file.Interval.EndTime, Timestamp: file.Interval.Through})
 		case plan.LogNumber > logNumber:
+			plan.IsAtEnd = isMissing(err)
 			return plan, nil
 		case isMissing(err) || progress.GetStreamId() == standby.StreamId:
 			return nil, nil
@@ -75,7 +76,9 @@ func (a *Archive) EndChain(ctx context.Context, standby *Standby, logNumber uint
 	progress := last.Progress
 	// A live primary adds a file each second, so no other request may separate two attempts.
 	for isEnded := !standby.follows(progress); !isEnded; {
+		progress.ClockRuns = progress.getCurrentRuns()
 		progress.LogNumber++
+		progress.ClockLogNumber = progress.LogNumber
 		progress.ChainStart, progress.StreamId = progress.LogNumber, standby.StreamId
 		if isEnded, err = a.NewLogWriter(ctx, &LogFile{Progress: progress, Interval: &metapb.ChangeInterval{}}).Commit(ctx); err != nil {
 			return false, err

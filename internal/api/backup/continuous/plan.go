@@ -24,7 +24,9 @@ type Plan struct {
 	Time      int64
 	// LogNumber is that of the last log file.
 	LogNumber uint64
-	Catalog   *feed.Catalog
+	// IsAtEnd reports that PlanNextFiles has found no log file after that.
+	IsAtEnd bool
+	Catalog *feed.Catalog
 	// Counters has the next value of each counter, at Timestamp or later.
 	Counters map[string]uint64
 	// Exports has, by index ID, the entries to which the later changes apply.

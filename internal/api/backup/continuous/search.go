@@ -119,7 +119,10 @@ func (a *Archive) PlanTime(ctx context.Context, targetTime int64) (*Plan, error)
 		return nil, a.newTimeError(targetTime, fmt.Sprintf("the clock was set back, and has passed the times from %s to %s more than once",
 			FormatTime(overlap.StartTime+1), FormatTime(overlap.EndTime)))
 	}
-	base := a.selectSearchStart(ctx, bases, targetTime)
+	base := selectBaseByRun(bases, runs, targetTime)
+	if base == nil {
+		base = a.selectSearchStart(ctx, bases, targetTime)
+	}
 	if base == nil {
 		return nil, a.newTimeError(targetTime, "the first restorable time is "+FormatTime(bases[0].Time))
 	}

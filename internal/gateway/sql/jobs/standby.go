@@ -65,6 +65,8 @@ type follower struct {
 	location   string
 	archive    *continuous.Archive
 	definition *continuous.Standby
+	// isAtEnd reports that the last applied files ended the archive when they were read.
+	isAtEnd bool
 	// logNumber exceeds the slot's progress after a file without changes, which needs no commit.
 	logNumber atomic.Uint64
 	// isHealthy reports that the follower has overcome any earlier problem.
@@ -114,8 +116,8 @@ func (f *follower) follow(ctx context.Context, logNumber uint64) error {
 		case nextNumber > logNumber:
 			logNumber, checkTime = nextNumber, time.Now()
 			f.logNumber.Store(logNumber)
-			// A distant standby may never find the end of the archive of a live primary.
-			if f.isPromoting.Load() {
+			// A live primary adds a file while a distant standby applies the previous ones.
+			if f.isAtEnd && f.isPromoting.Load() {
 				err = f.handleEnd(ctx, logNumber)
 			}
 		case time.Since(checkTime) > 3*logInterval || f.isPromoting.Load():

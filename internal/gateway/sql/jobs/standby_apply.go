@@ -38,6 +38,7 @@ func (f *follower) applyNextFiles(ctx context.Context, logNumber uint64) (uint64
 	if plan == nil {
 		return logNumber, err
 	}
+	f.isAtEnd = plan.IsAtEnd
 	change, isNewIndex, err := buildStandbyChange(view.Catalog, plan.Catalog)
 	if err := cmp.Or(err, f.raiseCounters(ctx, plan.Counters)); err != nil {
 		return 0, err
