@@ -153,6 +153,7 @@ Start with [the executor](decisions/executor.md), [snapshots](decisions/snapshot
 - [Cached pages and writes after segment files](measurements/cached-cost.md)
 - [The cost of `peak` from disk](measurements/peak-from-disk.md)
 - [What the fixes after d01c3c0 cost the main job](measurements/cost-of-fixes.md)
+- [What the fixes after 0.4 cost](measurements/cost-of-version-5-fixes.md)
 - [Each query on the other schemas](measurements/other-schemas.md)
 - [From 30 machines to 300](measurements/fleet.md)
 - [Twenty billion orders on 300 stores](measurements/full-size.md)
