@@ -207,3 +207,12 @@ func TestFormerPrimaryCannotArchiveAgain(t *testing.T) {
 		standby.requireLatestState(standby.insertRow())
 	})
 }
+
+func TestStartDoesNotConfirmALogWithAMissingFile(t *testing.T) {
+	runArchiveTest(t, day, func(a *archiveTest) {
+		time.Sleep(5 * time.Second)
+		require.NoError(a.t, os.Remove(filepath.Join(a.location, "continuous/log/0000000000/0000000004")))
+		_, err := a.send(a.getStartSQL())
+		require.ErrorContains(a.t, err, "0000000004 is missing")
+	})
+}

@@ -23,6 +23,8 @@ func (a *Archive) ListBases(ctx context.Context) (bases []*Base, nextNumber uint
 		base := &Base{}
 		nextNumber = directory.number + 1
 		switch err := a.readFile(ctx, getBaseName(directory.number), base); {
+		case err == nil && len(bases) > 0 && base.Progress.LogNumber < bases[len(bases)-1].Progress.LogNumber:
+			// A fenced cluster has written it before it noticed its successor.
 		case err == nil:
 			bases = append(bases, base)
 		case isMissing(err):

@@ -73,14 +73,15 @@ func (a *Archive) EndChain(ctx context.Context, standby *Standby, logNumber uint
 	if err != nil {
 		return false, err
 	}
-	progress := last.Progress
-	// A live primary adds a file each second, so no other request may separate two attempts.
-	for isEnded := !standby.follows(progress); !isEnded; {
+	// A live primary adds a file each second, so an attempt takes only two requests. The read stops at the file of any promotion.
+	for progress := last.Progress; standby.follows(progress); progress = last.Progress {
 		progress.ClockRuns = progress.getCurrentRuns()
 		progress.LogNumber++
-		progress.ClockLogNumber = progress.LogNumber
-		progress.ChainStart, progress.StreamId = progress.LogNumber, standby.StreamId
-		if isEnded, err = a.NewLogWriter(ctx, &LogFile{Progress: progress, Interval: &metapb.ChangeInterval{}}).Commit(ctx); err != nil {
+		progress.ChainStart, progress.ClockLogNumber, progress.StreamId = progress.LogNumber, progress.LogNumber, standby.StreamId
+		if _, err := a.NewLogWriter(ctx, &LogFile{Progress: progress, Interval: &metapb.ChangeInterval{}}).Commit(ctx); err != nil {
+			return false, err
+		}
+		if last, err = a.ReadLog(ctx, progress.LogNumber); err != nil {
 			return false, err
 		}
 	}

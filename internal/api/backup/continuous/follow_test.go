@@ -2,7 +2,6 @@ package continuous
 
 import (
 	"context"
-	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,7 +11,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/objectstore"
 )
 
-// observedLocation calls onRequest after each listing and each read.
+// observedLocation calls onRequest after each listing.
 type observedLocation struct {
 	objectstore.Location
 	onRequest func()
@@ -23,16 +22,8 @@ func (l observedLocation) List(ctx context.Context, directory string) ([]string,
 	return l.Location.List(ctx, directory)
 }
 
-func (l observedLocation) Open(ctx context.Context, name string) (io.ReadSeekCloser, int64, error) {
-	defer l.onRequest()
-	return l.Location.Open(ctx, name)
-}
-
 func TestPromotionOvertakesALivePrimary(t *testing.T) {
-	ctx, location := t.Context(), t.TempDir()
-	require.NoError(t, backup.Initialize(ctx, location))
-	primary, err := Open(ctx, location)
-	require.NoError(t, err)
+	ctx, primary := t.Context(), openTestArchive(t)
 	var lastNumber uint64
 	writeNextFile := func() {
 		file := &LogFile{Progress: &Progress{LogNumber: lastNumber + 1, StreamId: 1, ChainStart: 1}, Interval: &metapb.ChangeInterval{EndTime: 1}}
@@ -54,4 +45,44 @@ func TestPromotionOvertakesALivePrimary(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, isReached)
 	require.Equal(t, endNumber, lastNumber)
+}
+
+func openTestArchive(t *testing.T) *Archive {
+	location := t.TempDir()
+	require.NoError(t, backup.Initialize(t.Context(), location))
+	archive, err := Open(t.Context(), location)
+	require.NoError(t, err)
+	return archive
+}
+
+func TestStalledPromotionLeavesTheFilesOfAnotherAlone(t *testing.T) {
+	ctx, archive := t.Context(), openTestArchive(t)
+	writeFile := func(number, chainStart uint64) {
+		_, err := archive.NewLogWriter(ctx, &LogFile{Progress: &Progress{LogNumber: number, StreamId: chainStart, ChainStart: chainStart}}).Commit(ctx)
+		require.NoError(t, err)
+	}
+	writeFile(1, 1)
+	listingCount := 0
+	stalled := &Archive{archive.address, observedLocation{archive.files, func() {
+		// The second listing has found the last file.
+		if listingCount++; listingCount == 2 {
+			writeFile(2, 2)
+			writeFile(3, 3)
+		}
+	}}}
+	isReached, err := stalled.EndChain(ctx, &Standby{StreamId: 9, BaseProgress: &Progress{StreamId: 1, ChainStart: 1}}, 1)
+	require.NoError(t, err)
+	require.False(t, isReached)
+	require.True(t, isMissing(archive.CheckLogExists(ctx, 4)))
+}
+
+func TestLateBaseOfAFencedClusterIsIgnored(t *testing.T) {
+	archive := openTestArchive(t)
+	for index, logNumber := range []uint64{1, 20, 10} {
+		require.NoError(t, archive.WriteBase(t.Context(), &Base{Number: uint64(index + 1), Progress: &Progress{LogNumber: logNumber}}))
+	}
+	bases, nextNumber, err := archive.ListBases(t.Context())
+	require.NoError(t, err)
+	require.Len(t, bases, 2)
+	require.EqualValues(t, 4, nextNumber)
 }

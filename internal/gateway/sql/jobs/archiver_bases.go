@@ -57,6 +57,9 @@ func (a *archiver) takeNextBase(ctx context.Context) error {
 	}
 	for first := (*continuous.Base)(nil); err == nil; err = wait.Sleep(ctx, logInterval) {
 		latest, retention := a.getProgress()
+		if newest := len(bases) - 1; newest >= 0 && bases[newest].Progress.StreamId != latest.StreamId && bases[newest].Progress.LogNumber > latest.LogNumber {
+			return a.newTakeoverError()
+		}
 		if oldest := continuous.FindOldestNeededBase(bases, latest, retention); oldest != nil && oldest != first && a.hasBase.Load() {
 			// A location that forbids deletions must still get its base backups.
 			first = oldest

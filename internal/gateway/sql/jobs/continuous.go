@@ -180,10 +180,13 @@ func findRestorableBase(ctx context.Context, slot *metapb.Slot, timestamp uint64
 		return nil, err
 	}
 	base, err := archive.FindChainBase(ctx, last.Progress)
-	if base == nil && err == nil {
-		err = fmt.Errorf("log file %d has no complete and intact base backup", slot.Progress)
+	if base == nil {
+		return nil, cmp.Or(err, fmt.Errorf("log file %d has no complete and intact base backup", slot.Progress))
 	}
-	return base, err
+	if err := archive.CheckLogsExist(ctx, base.Progress.LogNumber, slot.Progress); err != nil {
+		return nil, err
+	}
+	return base, nil
 }
 
 func newArchiveProblemError(location, problem string) error {
