@@ -21,6 +21,8 @@ The rejected options were not built, so their reasons are arguments.
 The last update of each key first got the committed value, which an escrow update needs. The comparison with PostgreSQL showed that this published a later write, which
 followed `ALTER PUBLICATION ... DROP TABLE`. Only an update that may use escrow gets it.
 
+The event of a `TRUNCATE` first went to the former primary index. An independent tester (a model) showed that a published table in a lost group could then not be truncated. It goes to the new index.
+
 ## Cost
 
 A row of a published table is written twice to the stores' logs, the change log and a continuous backup. The copy does not count toward `ordex.max_transaction_size`.

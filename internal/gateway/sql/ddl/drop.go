@@ -140,9 +140,6 @@ func (s *statement) truncateTables(node *pg.TruncateStmt) error {
 	if err == nil && node.RestartSeqs {
 		err = s.lockRestartedSequences(tables)
 	}
-	if err == nil {
-		err = s.recordTruncation(node, tables)
-	}
 	if err != nil {
 		return err
 	}
@@ -164,5 +161,6 @@ func (s *statement) truncateTables(node *pg.TruncateStmt) error {
 			err = cmp.Or(err, s.restartOwnedSequences(table))
 		}
 	}
+	s.recordTruncation(node, tables)
 	return err
 }

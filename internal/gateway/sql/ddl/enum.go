@@ -86,7 +86,9 @@ func (s *statement) alterEnum(node *pg.AlterEnumStmt) error {
 	next := object.Clone()
 	next.EnumMembers = enum.Members
 	if node.OldVal != "" {
-		s.excludePublishedWritersOfEnum(object.ID)
+		if err := s.waitForPublishedWritersOfEnum(object.ID); err != nil {
+			return err
+		}
 	}
 	return s.replaceEnum(object, next)
 }

@@ -15,14 +15,14 @@ import (
 
 // Truncation is what logical replication sends of one TRUNCATE.
 type Truncation struct {
-	// Definitions has the published tables, each with a primary index that has ranges.
+	// Definitions has the published tables with their new indexes, since the former ones may be in a lost group.
 	Definitions []catalog.PublishedDefinition
 	// Options is the value of a mutation.EventTruncate.
 	Options byte
 }
 
-// recordTruncation precedes the changes of tables.
-func (s *statement) recordTruncation(node *pg.TruncateStmt, tables []*catalog.Table) error {
+// recordTruncation follows the changes of tables.
+func (s *statement) recordTruncation(node *pg.TruncateStmt, tables []*catalog.Table) {
 	s.truncation = Truncation{}
 	if node.Behavior == pg.DropBehavior_DROP_CASCADE {
 		s.truncation.Options |= mutation.TruncateCascade
@@ -31,14 +31,10 @@ func (s *statement) recordTruncation(node *pg.TruncateStmt, tables []*catalog.Ta
 		s.truncation.Options |= mutation.TruncateRestartIdentity
 	}
 	for _, table := range tables {
-		if definition := s.schema.GetPublishedDefinition(table); definition.IsPublished() {
+		if definition := s.schema.GetPublishedDefinition(s.changes[table.ID].working); definition.IsPublished() {
 			s.truncation.Definitions = append(s.truncation.Definitions, definition)
 		}
 	}
-	if len(s.truncation.Definitions) == 0 {
-		return nil
-	}
-	return s.StageIndexes(s.ctx)
 }
 
 // GetTruncation follows a successful TRUNCATE.
@@ -106,11 +102,17 @@ func (t *Transaction) listRepublishedTables(schema *catalog.Catalog, changes []o
 	})
 }
 
-// excludePublishedWritersOfEnum precedes the renaming of a label. An open writer would be decoded with the new one, by which a subscriber finds no row.
-func (t *Transaction) excludePublishedWritersOfEnum(enumID uint32) {
-	for _, table := range t.schema.ListTables() {
-		if slices.Contains(catalog.ListReferencedIDs(table), enumID) && t.schema.GetPublishedDefinition(table).IsPublished() {
-			t.replaceTable(table, table.Clone(), false)
+// waitForPublishedWritersOfEnum precedes the renaming of a label. An open writer would be decoded with the new one, by which a subscriber finds no row.
+func (s *statement) waitForPublishedWritersOfEnum(enumID uint32) error {
+	var tableIDs []uint32
+	for _, table := range s.schema.ListTables() {
+		hasEnum := func(position int) bool { return table.Columns[position].TypeID == enumID }
+		if slices.ContainsFunc(table.ListReplicaIdentity(), hasEnum) && s.schema.GetPublishedDefinition(table).IsPublished() {
+			tableIDs = append(tableIDs, table.ID)
 		}
 	}
+	if len(tableIDs) == 0 {
+		return nil
+	}
+	return s.lockObjects(s.ctx, metapb.ModeSchemaChange, tableIDs...)
 }

@@ -242,6 +242,8 @@ func TestRenamingOfLabelWaitsForPublishedWriters(t *testing.T) {
 	owner.MustRun("ALTER TYPE size ADD VALUE 'large'; SET lock_timeout = '100ms'")
 	owner.Expect("ALTER TYPE size RENAME VALUE 'small' TO 'tiny'", "ERROR 55P03")
 	writer.Expect("COMMIT", "COMMIT")
+	writer.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE boxes")
 	owner.MustRun("RESET lock_timeout; ALTER TYPE size RENAME VALUE 'small' TO 'tiny'")
-	require.Equal(t, []string{"delete public.boxes f size/1[t:small]", "commit"}, readChanges(t, owner, "shop"))
+	writer.MustRun("INSERT INTO boxes VALUES (NULL); COMMIT")
+	require.Equal(t, []string{"delete public.boxes f size/1[t:small]", "commit", "insert public.boxes f size/1[n:]", "commit"}, readChanges(t, owner, "shop"))
 }
