@@ -108,6 +108,7 @@ func (s *server) runLeaderTasks(ctx context.Context, isFirstLeader bool) {
 	tasks.Go(func() {
 		repeatTask(ctx, "reopening recovered groups", metapb.HeartbeatInterval/2, func(ctx context.Context, _ time.Time) error { return ranges.ReopenGroups(ctx, cluster) })
 	})
+	tasks.Go(func() { repeatTask(ctx, "assigning moved replicas", metapb.HeartbeatInterval, l.assignMovedReplicas) })
 	tasks.Wait()
 }
 

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/commitclock"
@@ -57,6 +59,9 @@ func (s *server) describeRecovery() *metapb.Recovery {
 
 // beginRecovery leaves out the groups that are lost only as seen from the operator's machine, or whose stores have returned.
 func (l *leader) beginRecovery(ctx context.Context, request *metapb.BeginRecoveryCommand) (*metapb.Empty, error) {
+	if l.assignMovedReplicas(ctx, time.Now()) != nil {
+		return nil, metapb.ErrRetry
+	}
 	topology, confirmed := l.machine.GetView().Topology, make([]*metapb.GroupLoss, len(request.Losses))
 	var inspections sync.WaitGroup
 	for index, loss := range request.Losses {
@@ -87,16 +92,55 @@ func (l *leader) beginRecovery(ctx context.Context, request *metapb.BeginRecover
 // assignLiveStores replaces the stores of an abandoned group, which placement does not repair since none has a replica to copy.
 func (l *leader) assignLiveStores(ctx context.Context, groupID uint32) error {
 	topology := l.machine.GetView().Topology
-	record := proto.CloneOf(topology.GetGroup(groupID).GroupRecord)
-	record.Version, record.StoreIds, record.TargetStoreIds = record.Version+1, nil, nil
+	var storeIDs []uint32
 	for _, store := range topology.ListStores() {
-		if store.Live && store.Membership == metapb.Membership_MEMBERSHIP_ACTIVE && len(record.StoreIds) < placement.ReplicaCount {
-			record.StoreIds = append(record.StoreIds, store.Id)
+		if store.Live && store.Membership == metapb.Membership_MEMBERSHIP_ACTIVE {
+			storeIDs = append(storeIDs, store.Id)
 		}
 	}
-	if len(record.StoreIds) < placement.ReplicaCount {
-		return fmt.Errorf("group %d needs %d live stores, but the cluster has %d", groupID, placement.ReplicaCount, len(record.StoreIds))
+	if len(storeIDs) < placement.ReplicaCount {
+		return fmt.Errorf("group %d needs %d live stores, but the cluster has %d", groupID, placement.ReplicaCount, len(storeIDs))
 	}
+	return l.replaceGroupStores(ctx, topology.GetGroup(groupID).GroupRecord, chooseStoreIDs(nil, storeIDs))
+}
+
+// assignMovedReplicas records the replicas of searched groups that only meta's lost entries have assigned to their stores.
+func (l *leader) assignMovedReplicas(ctx context.Context, _ time.Time) error {
+	recovery, topology := l.machine.GetRecovery(), l.machine.GetView().Topology
+	if !recovery.GetHasOutdatedCatalog() || len(recovery.SearchedGroupIds) == 0 {
+		return nil
+	}
+	var liveIDs []uint32
+	for _, store := range topology.ListStores() {
+		if store.Live {
+			liveIDs = append(liveIDs, store.Id)
+		}
+	}
+	var inspections errgroup.Group
+	inspections.SetLimit(concurrentInspectionCount)
+	for _, groupID := range recovery.SearchedGroupIds {
+		group := topology.GetGroup(groupID)
+		if recovery.FindSurvivor(groupID) == nil || l.supervisor.GetGroupStatus(groupID).LeaderStoreID != 0 {
+			continue
+		}
+		inspections.Go(func() error {
+			replicas, assignedIDs := l.findSurvivors(ctx, groupID, liveIDs).Replicas, slices.Concat(group.StoreIds, group.TargetStoreIds)
+			unassigned := slices.DeleteFunc(slices.Clone(replicas), func(replica replication.Response) bool { return slices.Contains(assignedIDs, replica.Node.ID) })
+			// Placement re-forms the group from a majority of assigned replicas, and copies from an unassigned one if that is better.
+			if len(unassigned) == 0 || 2*(len(replicas)-len(unassigned)) > placement.ReplicaCount {
+				return nil
+			}
+			liveAssignedIDs := slices.DeleteFunc(slices.Clone(assignedIDs), func(storeID uint32) bool { return !slices.Contains(liveIDs, storeID) })
+			return l.replaceGroupStores(ctx, group.GroupRecord, chooseStoreIDs(replicas, slices.Concat(liveAssignedIDs, assignedIDs)))
+		})
+	}
+	return inspections.Wait()
+}
+
+// replaceGroupStores records storeIDs as the stores of a group without a leader, which cannot carry out a move.
+func (l *leader) replaceGroupStores(ctx context.Context, current *replicationpb.GroupRecord, storeIDs []uint32) error {
+	record := proto.CloneOf(current)
+	record.Version, record.StoreIds, record.TargetStoreIds, record.IsRepair = record.Version+1, storeIDs, nil, false
 	if l.propose(ctx, metapb.MethodPutGroups, &metapb.PutGroupsCommand{Groups: []*replicationpb.GroupRecord{record}}, nil) != nil {
 		return metapb.ErrRetry // Placement can change the record too.
 	}
@@ -111,7 +155,7 @@ func (s *server) findSurvivors(ctx context.Context, groupID uint32, storeIDs []u
 	return replication.NewCoordinator(s.node).FindSurvivors(ctx, groupID, directory{s}.GetRequiredPosition(groupID), nodes)
 }
 
-// checkStoreHistory refuses a store that only lost entries have registered, unless a closed group may need it and its ID is the next.
+// checkStoreHistory refuses a store that only lost entries have registered, unless a closed group may need it and its ID is free.
 // It can have the last copy of a discarded group, which must neither be used nor deleted.
 func (s *server) checkStoreHistory(ctx context.Context, request *metapb.RegisterStoreRequest) error {
 	recovery := s.machine.GetRecovery()
@@ -123,8 +167,15 @@ func (s *server) checkStoreHistory(ctx context.Context, request *metapb.Register
 		return metapb.ErrRetry
 	}
 	topology := s.machine.GetView().Topology
-	if topology.GetStore(request.StoreId).GetDiskId() == request.DiskId || len(recovery.Survivors) > 0 && int(request.StoreId) == len(topology.Stores) {
+	holder := topology.GetStore(request.StoreId)
+	mayBeNeeded := holder == nil && len(recovery.Survivors) > 0
+	switch {
+	case holder.GetDiskId() == request.DiskId:
 		return nil
+	case mayBeNeeded && (request.StoreId < recovery.MinStoreId || recovery.MinStoreId == 0 && int(request.StoreId) == len(topology.Stores)):
+		return nil
+	case mayBeNeeded && recovery.MinStoreId == 0 && int(request.StoreId) > len(topology.Stores):
+		return metapb.ErrRetry // Before cluster version 5, the state machine assigns only the next ID.
 	}
 	return fmt.Errorf("store %d joined the cluster in a history that 'ordex admin recover' has discarded, so its data is not used; "+
 		"give it a new data directory to join as a new store", request.StoreId)

@@ -164,20 +164,23 @@ func (s *storeSurvey) buildCommand(ctx context.Context) *metapb.BeginRecoveryCom
 	for groupID, storeIDs := range s.listHolders(view.Topology) {
 		inspections.Go(func() error {
 			found := s.findSurvivors(ctx, groupID, storeIDs)
+			// The loss of a group's entries needs its own confirmation. Lost entries may have moved all its replicas to silent stores.
+			position := directory{s.server}.GetRequiredPosition(groupID)
 			var applied *storepb.InspectReply
 			if len(found.Replicas) > 0 {
-				// The loss of a group's entries needs its own confirmation.
-				found.Position = directory{s.server}.GetRequiredPosition(groupID)
 				applied = s.inspectReplica(ctx, found.Replicas[0].Node.Address, groupID)
 			} else if slices.Contains(dropped.GroupIds, groupID) {
 				// It owned no key in the end, so it continues as an empty group, with the ranges that the search finds empty.
-				found.Position, storeIDs = replication.Position{}, nil
+				position, storeIDs = replication.Position{}, nil
+			} else if position.Index == 0 && found.IsComplete && view.Topology.GetGroup(groupID) != nil {
+				// Lost entries may have moved keys to it. Only a replica without an applied entry lacks this position.
+				position = replication.Position{Term: 1, Index: 1}
 			}
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			command.NewestTimestamp = max(command.NewestTimestamp, applied.GetNewestTimestamp())
 			command.Groups = append(command.Groups, buildSurveyedRecord(view.Topology, groupID, slices.Concat(storeIDs, reportingIDs), found.Replicas))
-			command.Losses = append(command.Losses, &metapb.GroupLoss{Survivor: &metapb.Position{GroupId: groupID, Term: found.Position.Term, Index: found.Position.Index}})
+			command.Losses = append(command.Losses, &metapb.GroupLoss{Survivor: &metapb.Position{GroupId: groupID, Term: position.Term, Index: position.Index}})
 			command.SearchedGroupIds = append(command.SearchedGroupIds, groupID)
 			return nil
 		})
@@ -198,18 +201,26 @@ func buildSurveyedRecord(topology *feed.Topology, groupID uint32, storeIDs []uin
 	if known := topology.GetGroup(groupID); known != nil {
 		record.Version, record.Epoch = known.Version, known.Epoch
 	}
-	var candidateIDs []uint32
 	for _, replica := range replicas {
 		record.Version = max(record.Version, replica.State.GetReport().GetRecordVersion())
-		candidateIDs = append(candidateIDs, replica.Node.ID)
 	}
 	// A replica that does not answer may be ahead of these.
 	record.Version += state.LostVersionCount
 	record.Epoch = replication.SurveyGroup(replicas, record.Epoch).Epoch + state.LostVersionCount
-	for _, storeID := range append(candidateIDs, storeIDs...) {
-		if len(record.StoreIds) < placement.ReplicaCount && !slices.Contains(record.StoreIds, storeID) {
-			record.StoreIds = append(record.StoreIds, storeID)
+	record.StoreIds = chooseStoreIDs(replicas, storeIDs)
+	return record
+}
+
+// chooseStoreIDs returns up to placement.ReplicaCount stores: those of replicas, and then others of otherIDs.
+func chooseStoreIDs(replicas []replication.Response, otherIDs []uint32) (storeIDs []uint32) {
+	var candidateIDs []uint32
+	for _, replica := range replicas {
+		candidateIDs = append(candidateIDs, replica.Node.ID)
+	}
+	for _, storeID := range append(candidateIDs, otherIDs...) {
+		if len(storeIDs) < placement.ReplicaCount && !slices.Contains(storeIDs, storeID) {
+			storeIDs = append(storeIDs, storeID)
 		}
 	}
-	return record
+	return storeIDs
 }

@@ -46,8 +46,10 @@ type Recovery struct {
 	MinJobId uint64 `protobuf:"varint,10,opt,name=min_job_id,json=minJobId,proto3" json:"min_job_id,omitempty"`
 	// known_timestamp is meta's last before its loss, while groups are searched for that. From cluster version 5 on.
 	KnownTimestamp uint64 `protobuf:"varint,11,opt,name=known_timestamp,json=knownTimestamp,proto3" json:"known_timestamp,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// min_store_id exceeds the IDs of the stores that only lost entries have registered. From cluster version 5 on.
+	MinStoreId    uint32 `protobuf:"varint,12,opt,name=min_store_id,json=minStoreId,proto3" json:"min_store_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -153,6 +155,13 @@ func (x *Recovery) GetMinJobId() uint64 {
 func (x *Recovery) GetKnownTimestamp() uint64 {
 	if x != nil {
 		return x.KnownTimestamp
+	}
+	return 0
+}
+
+func (x *Recovery) GetMinStoreId() uint32 {
+	if x != nil {
+		return x.MinStoreId
 	}
 	return 0
 }
@@ -493,7 +502,7 @@ var File_internal_api_metapb_recovery_proto protoreflect.FileDescriptor
 const file_internal_api_metapb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/api/metapb/recovery.proto\x12\n" +
-	"ordex.meta\x1a!internal/api/metapb/records.proto\x1a*internal/api/replicationpb/placement.proto\"\xe1\x03\n" +
+	"ordex.meta\x1a!internal/api/metapb/records.proto\x1a*internal/api/replicationpb/placement.proto\"\x83\x04\n" +
 	"\bRecovery\x12$\n" +
 	"\x0eis_meta_behind\x18\x01 \x01(\bR\fisMetaBehind\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x1e\n" +
@@ -507,7 +516,9 @@ const file_internal_api_metapb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"min_job_id\x18\n" +
 	" \x01(\x04R\bminJobId\x12'\n" +
-	"\x0fknown_timestamp\x18\v \x01(\x04R\x0eknownTimestamp\"\x92\x01\n" +
+	"\x0fknown_timestamp\x18\v \x01(\x04R\x0eknownTimestamp\x12 \n" +
+	"\fmin_store_id\x18\f \x01(\rR\n" +
+	"minStoreId\"\x92\x01\n" +
 	"\tGroupLoss\x120\n" +
 	"\brequired\x18\x01 \x01(\v2\x14.ordex.meta.PositionR\brequired\x120\n" +
 	"\bsurvivor\x18\x02 \x01(\v2\x14.ordex.meta.PositionR\bsurvivor\x12!\n" +

@@ -26,6 +26,8 @@ const (
 	lostIDCount = 1 << 28
 	// LostVersionCount is for versions, and for the IDs of gateways, of jobs and of the catalog, which are short.
 	LostVersionCount = 1 << 16
+	// lostStoreIDCount is small, since a topology has a slot per ID.
+	lostStoreIDCount = 1 << 10
 )
 
 const recoveryReason = "'ordex admin recover' has discarded commits"
@@ -56,6 +58,8 @@ func (s *state) beginRecovery(request *metapb.BeginRecoveryCommand) (*metapb.Emp
 		versionStep = LostVersionCount
 	} else if losses = slices.DeleteFunc(losses, s.isOutdatedLoss); len(losses) == 0 {
 		return &metapb.Empty{}, nil
+	} else if len(s.recovery.Survivors) == 0 {
+		s.recovery.MinStoreId = 0 // The replicas of an earlier recovery's lost history must not return.
 	}
 	s.cancelJobsAndMoves()
 	update := &metapb.Update{CatalogVersion: s.view.Timestamp + 1}
@@ -97,6 +101,7 @@ func (s *state) skipLostEntries(request *metapb.BeginRecoveryCommand) {
 	s.moves.lastID += lostIDCount
 	if s.hasVersion(version.Correctness) {
 		s.recovery.MinJobId = s.getNextJobID() + LostVersionCount
+		s.recovery.MinStoreId = uint32(len(s.view.Topology.Stores)) + lostStoreIDCount
 	}
 	s.changeLog.Capture.Generation += LostVersionCount
 	s.changeLog.CapturingGroupIds = nil

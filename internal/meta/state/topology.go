@@ -23,6 +23,12 @@ func (s *state) registerStore(request *metapb.RegisterStoreRequest) (*metapb.Reg
 			return nil, metapb.ErrRetry
 		}
 		registered.Id = request.StoreId
+	} else if len(s.recovery.Survivors) > 0 {
+		// A store of the lost history keeps its ID, since it may have the replicas of a closed group.
+		registered.Id = max(registered.Id, s.recovery.MinStoreId)
+		if request.StoreId != 0 && request.StoreId < s.recovery.MinStoreId && s.view.Topology.GetStore(request.StoreId) == nil {
+			registered.Id = request.StoreId
+		}
 	}
 	update := &metapb.Update{}
 	for _, store := range s.view.Topology.ListStores() {

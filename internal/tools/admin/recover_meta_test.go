@@ -238,6 +238,54 @@ func TestRecoveryAbandonsSilentGroupsOnRequest(t *testing.T) {
 	assert.Equal(t, keptCount, f.queryInteger("SELECT count(note) FROM items"))
 }
 
+func TestRecoveryWaitsForReplicasThatMovedToUnknownStores(t *testing.T) {
+	t.Parallel()
+	for _, hasFormerStores := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasFormerStores=", hasFormerStores), func(t *testing.T) {
+			f := newMetaLossFixture(t, 3)
+			f.stopMetaSurvivor()
+			formerStores := slices.Clone(f.cluster.Stores)
+			var newStores []*cluster.Process
+			// The cluster never has the six stores at which it would create groups.
+			for _, former := range formerStores {
+				added, err := f.cluster.AddStores(t.Context(), 1)
+				require.NoError(t, err)
+				newStores = append(newStores, added...)
+				f.waitUntil(func(status *admin.Status) bool { return status.LiveStoreCount == 4 })
+				storeIDs, err := f.FindStores(t.Context(), []string{former.Address})
+				require.NoError(t, err)
+				require.NoError(t, f.Decommission(t.Context(), storeIDs, nil))
+				<-former.Exited()
+			}
+			for _, process := range slices.Concat(f.cluster.Metas[1:], newStores) {
+				process.Pause()
+			}
+			for _, store := range newStores {
+				store.Kill()
+			}
+			plan, _ := f.loseMetaQuorum()
+			if hasFormerStores {
+				f.start(formerStores...)
+			}
+			require.NoError(t, f.BeginRecovery(t.Context(), plan))
+			require.Len(t, f.planRecovery().UnreachableGroupIDs, 3)
+
+			// An empty store must not take the ID of one that has the replicas, and those return in any order.
+			_, err := f.cluster.AddStores(t.Context(), 1)
+			require.NoError(t, err)
+			slices.Reverse(newStores)
+			f.start(newStores[:2]...)
+			require.Eventually(t, func() bool {
+				plan, err = f.PlanRecovery(t.Context())
+				return err == nil && len(plan.UnreachableGroupIDs) == 0
+			}, testTimeout, 100*time.Millisecond)
+			f.runRecovery(plan)
+			f.executeWithRetries("SELECT count(*) FROM items")
+			assert.Equal(t, rowCount, f.queryInteger("SELECT count(note) FROM items"))
+		})
+	}
+}
+
 func TestRecoveryFromBeforeAShrinkOpensTablesWithEmptyRanges(t *testing.T) {
 	f := newMetaLossFixture(t, 6)
 	f.execute("CREATE TABLE orders (id int PRIMARY KEY) WITH (split_count = 24, split_min = 1, split_max = 2400); INSERT INTO orders VALUES (1)")

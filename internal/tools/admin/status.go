@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
@@ -269,5 +270,7 @@ func (s *Status) addGroup(report *metapb.GroupStatus) {
 	}
 }
 
-// getStore relies on store IDs being consecutive.
-func (s *Status) getStore(storeID uint32) *StoreStatus { return &s.Stores[storeID-1] }
+// getStore searches, since a recovery of meta leaves gaps in the store IDs.
+func (s *Status) getStore(storeID uint32) *StoreStatus {
+	return &s.Stores[slices.IndexFunc(s.Stores, func(store StoreStatus) bool { return store.ID == storeID })]
+}
