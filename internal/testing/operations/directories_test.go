@@ -93,3 +93,13 @@ func TestDecommissionedStoreDeletesItsRows(t *testing.T) {
 	status := c.waitForStatus(isBalanced)
 	require.Equal(t, status.GroupCount, status.SingleZoneGroupCount, "the last store of a zone is gone")
 }
+
+func TestPublishedTableIsTruncatedAfterAllReplicasAreLost(t *testing.T) {
+	c := startCluster(t, 3)
+	c.MustRun("CREATE PUBLICATION shop FOR ALL TABLES")
+	c.restartStores(os.RemoveAll)
+	c.waitForStatus(func(status *admin.Status) bool { return status.GroupCount == 6 && status.UnavailableGroupCount == 3 })
+	c.createTable("second")
+	c.MustRun("TRUNCATE first")
+	c.Expect("INSERT INTO first SELECT * FROM second", "INSERT 0 300")
+}
