@@ -1,9 +1,13 @@
-# SKIP LOCKED skips a job that nobody receives
+# SKIP LOCKED skipped a job that nobody received
 
-- **State:** Open.
 - **Found by:** Independent testers of commits and of locks (models), with a history checker under random faults.
-- **Symptom:** A scan of a queue passes over a job that no other transaction has received. It showed in 1 of 15 runs of 70 s before the fixes of locks,
-  and in 1 of 3 and 2 of 20 after them. Those runs reported no lost or repeated job.
-- **Cause:** Not confirmed. Probably another statement holds the row for a moment, and then restarts or returns other rows.
-- **Tried:** A short result releases its rows before its restart, which did not end it. Four runs with only the queue's clients did not show it, so it has no script.
-- **Left to try:** Record the holder that each skipped row had, to confirm the cause. Then lock only the rows that a statement returns.
+- **Symptom:** A scan of a queue passed over a job that no other transaction had received, in 2 of 20 runs of 70 s. It takes no fault: twelve workers
+  with pauses of up to 6 ms gave 9 such scans among 3,659 in 20 s.
+- **Cause:** A trace of each lock request showed two holders, both statements that locked the job and then chose others:
+  - A request skipped a key whose holder had ended, and locked later ones. Once meta had reported the end, the statement released them and took the earlier key.
+  - A short result released its rows and restarted. Before that release was added, it kept them until its transaction ended, even if it then returned newer rows.
+- **Fix:** A request locks only the first keys that the limit needs, until meta has confirmed the holders of those that it skips. A restart keeps its
+  locks, and its next attempt takes those rows first. The same workers then gave no such scan among 5,151, nor among 6,106 beside moves and network faults.
+- **Test:** `TestDeferredWrites/EndedHolderCausesNoLockOfALaterKey` and `RestartReturnsTheKeysThatItHasLocked` in `kv/transaction`.
+- **Cost:** A claim that skips one of its first rows makes a second call to the store, and the first examines the whole batch (not timed).
+- **Limit:** A request whose reply is lost, or that meets a move, still releases its locks and asks for the same keys again at once.

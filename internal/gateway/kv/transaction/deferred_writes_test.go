@@ -42,7 +42,8 @@ func TestDeferredWrites(t *testing.T) {
 	t.Run("TentativeSnapshotIsPinnedBeforeTheTransactionBegins", f.testTentativeSnapshotIsPinned)
 	t.Run("ShortResultOmitsNoFreeKey", f.testShortResult)
 	t.Run("CommitHasNoLockTimeout", f.testCommitHasNoLockTimeout)
-	t.Run("ShortResultReleasesItsLocks", f.testShortResultReleasesLocks)
+	t.Run("RestartReturnsTheKeysThatItHasLocked", f.testRestartReturnsLockedKeys)
+	t.Run("EndedHolderCausesNoLockOfALaterKey", f.testEndedHolder)
 	t.Run("LostLocksFailTheCommit", f.testLostLocks)
 	t.Run("WriteWithoutItsLockGivesNoAnswer", f.testWriteWithLostLock)
 	t.Run("LostLockOfMovedKeyFailsTheCommit", f.testLostLockOfMovedKey)
@@ -329,7 +330,7 @@ func (f writeFixture) testCommitHasNoLockTimeout(t *testing.T) {
 	require.NoError(t, writes.Commit(t.Context()))
 }
 
-func (f writeFixture) testShortResultReleasesLocks(t *testing.T) {
+func (f writeFixture) testRestartReturnsLockedKeys(t *testing.T) {
 	changed, claimed := f.createRows(t)
 	reader, claim := kvtest.BeginReader(t, f.client), readCommitted
 	writes := f.client.BeginTransaction(reader)
@@ -346,7 +347,47 @@ func (f writeFixture) testShortResultReleasesLocks(t *testing.T) {
 	require.ErrorIs(t, writes.CheckShortResult(), kv.ErrRestartStatement)
 	require.NoError(t, writes.RestartStatement(t.Context()))
 	require.NoError(t, writes.WaitForFlushes(t.Context()))
-	require.NoError(t, kvtest.CommitWrites(t.Context(), f.client, func(w *kv.Transaction) { w.LockWithoutWaiting(claimed, storepb.LockMode_LOCK_MODE_UPDATE) }))
+	err := kvtest.CommitWrites(t.Context(), f.client, func(w *kv.Transaction) { w.LockWithoutWaiting(claimed, storepb.LockMode_LOCK_MODE_UPDATE) })
+	require.ErrorAs(t, err, new(*kv.LockUnavailableError))
+
+	// The next attempt also sees two new keys, which precede the one that others have skipped meanwhile.
+	first, second := f.createRows(t)
+	require.NoError(t, reader.Begin(t.Context()))
+	writes.BeginStatement(claim)
+	indexes, err := writes.LockAvailable(t.Context(), [][]byte{first, second, claimed}, storepb.LockMode_LOCK_MODE_UPDATE, 2)
+	require.NoError(t, err)
+	require.Equal(t, []int{0, 2}, indexes)
+	require.NoError(t, kvtest.CommitWrites(t.Context(), f.client, func(w *kv.Transaction) { w.LockWithoutWaiting(second, storepb.LockMode_LOCK_MODE_UPDATE) }))
+}
+
+func (f writeFixture) testEndedHolder(t *testing.T) {
+	index := kvtest.CreateIndex(t, f.client, 1)
+	keys := [][]byte{index.MakeKey(1), index.MakeKey(2)}
+	require.NoError(t, kvtest.CommitWrites(t.Context(), f.client, func(w *kv.Transaction) { w.Insert(keys[1], []byte("old")) }))
+	holderProxy := kvtest.StartFaultProxy(t)
+	holderProxy.Inject(func(_ string, method transport.Method) kvtest.Fault {
+		return kvtest.Fault{IsDropped: method == storepb.MethodDecisions || method == storepb.MethodResolve}
+	})
+	require.NoError(t, kvtest.CommitWrites(t.Context(), kvtest.OpenClient(t, f.cluster, holderProxy, kv.Config{}), func(w *kv.Transaction) { w.Insert(keys[0], []byte("old")) }))
+
+	// The search resolves the holder of the first key. The second is available at that time.
+	lockSecondKey := sync.OnceValue(func() error {
+		return kvtest.CommitWrites(t.Context(), f.client, func(w *kv.Transaction) { w.LockWithoutWaiting(keys[1], storepb.LockMode_LOCK_MODE_UPDATE) })
+	})
+	proxy := kvtest.StartFaultProxy(t)
+	proxy.Inject(func(_ string, method transport.Method) kvtest.Fault {
+		if method == storepb.MethodResolve {
+			_ = lockSecondKey()
+		}
+		return kvtest.Fault{}
+	})
+	client := kvtest.OpenClient(t, f.cluster, proxy, kv.Config{})
+	writes := client.BeginTransaction(kvtest.BeginReader(t, client))
+	writes.BeginStatement(readCommitted)
+	indexes, err := writes.LockAvailable(t.Context(), keys, storepb.LockMode_LOCK_MODE_UPDATE, 1)
+	require.NoError(t, err)
+	require.Equal(t, []int{0}, indexes)
+	require.NoError(t, lockSecondKey())
 }
 
 func (f writeFixture) testLostLocks(t *testing.T) {

@@ -46,9 +46,6 @@ var ErrRestartStatement = errors.New("kv: the statement must be restarted")
 
 var errLockTablesFull = errors.New("kv: the store has no memory for unlogged locks")
 
-// errMissedRows asks for a restart that releases the locks of the statement, whose next attempt may choose other rows.
-var errMissedRows = fmt.Errorf("%w for a row that it has skipped", ErrRestartStatement)
-
 // errDeadlockVictim asks for a restart that releases the locks of the statement.
 var errDeadlockVictim = fmt.Errorf("%w to end a deadlock", ErrRestartStatement)
 

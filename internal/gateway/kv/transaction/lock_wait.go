@@ -57,6 +57,8 @@ type statementWaits struct {
 	hasRestartedEarly    bool
 	// hasMissedRows reports a restart by CheckShortResult.
 	hasMissedRows bool
+	// earlierClaims are those of the previous attempt, whose locks the statement still holds.
+	earlierClaims claimedKeys
 }
 
 func (w *statementWaits) getStartTime() int64 {

@@ -24,11 +24,28 @@ const (
 	maxCheckedLockCount = 128
 )
 
+// lockSearch is the state of one call of LockAvailable.
+type lockSearch struct {
+	statement Statement
+	mode      storepb.LockMode
+	// isLocked has the keys that are locked or skipped.
+	isLocked map[string]bool
+	// examinedTerms has the groups whose leader of that term has found all their other keys available.
+	examinedTerms map[uint32]uint64
+}
+
+// claimedKeys has the keys that LockAvailable has returned in one attempt of a statement.
+type claimedKeys struct {
+	keys [][]byte
+	// callCount is the number of calls that have returned some. keys are those of the last.
+	callCount int
+}
+
 // LockAvailable locks the first maxCount of keys that are available, without waiting for any, and returns
 // their indexes. keys may repeat.
 //
 // A key is unavailable if another transaction holds it during the call. One that changed earlier is locked, and
-// restarts the statement, unless skipsChangedKeys.
+// restarts the statement, unless skipsChangedKeys. Other callers skip each key that it locks, so it locks only keys that it returns.
 func (t *Transaction) LockAvailable(ctx context.Context, keys [][]byte, mode storepb.LockMode, maxCount int) (indexes []int, err error) {
 	if err := t.waitForTasks(ctx, 0); err != nil {
 		return nil, err
@@ -41,16 +58,22 @@ func (t *Transaction) LockAvailable(ctx context.Context, keys [][]byte, mode sto
 			return nil, t.Fail(err)
 		}
 	}
-	isLocked := make(map[string]bool, len(keys))
-	for index := 0; index < len(keys) && len(indexes) < maxCount; index++ {
-		for _, isKnown := isLocked[string(keys[index])]; !isKnown; _, isKnown = isLocked[string(keys[index])] {
-			if err := t.tryLocks(ctx, statement, keys[index:], mode, maxCount-len(indexes), isLocked); err != nil {
+	search := &lockSearch{statement: statement, mode: mode, isLocked: make(map[string]bool, len(keys)), examinedTerms: map[uint32]uint64{}}
+	order := t.waiter.earlierClaims.sortIndexes(keys)
+	orderedKeys := selectKeys(keys, order)
+	for rank := 0; rank < len(keys) && len(indexes) < maxCount; rank++ {
+		key := orderedKeys[rank]
+		for _, isKnown := search.isLocked[string(key)]; !isKnown; _, isKnown = search.isLocked[string(key)] {
+			if err := t.tryLocks(ctx, search, orderedKeys[rank:], maxCount-len(indexes)); err != nil {
 				return nil, t.Fail(err)
 			}
 		}
-		if isLocked[string(keys[index])] {
-			indexes = append(indexes, index)
+		if search.isLocked[string(key)] {
+			indexes = append(indexes, order[rank])
 		}
+	}
+	if slices.Sort(indexes); len(indexes) > 0 {
+		t.statement.claims = claimedKeys{keys: selectKeys(keys, indexes), callCount: t.statement.claims.callCount + 1}
 	}
 	if t.usesLockTables || statement.readTimestamp > t.statement.readTimestamp {
 		// These locks are held already. The end of the statement has them logged, after a search for versions above the snapshot if that is due.
@@ -59,6 +82,28 @@ func (t *Transaction) LockAvailable(ctx context.Context, keys [][]byte, mode sto
 		}
 	}
 	return indexes, nil
+}
+
+func selectKeys(keys [][]byte, indexes []int) [][]byte {
+	selected := make([][]byte, len(indexes))
+	for i, index := range indexes {
+		selected[i] = keys[index]
+	}
+	return selected
+}
+
+// sortIndexes returns the indexes of keys, beginning with those in c. Each key that these overtake was invisible or unavailable
+// in the attempt of c. That is unknown if it has made several calls, which may belong to different subqueries.
+func (c claimedKeys) sortIndexes(keys [][]byte) []int {
+	claimed, others := []int(nil), make([]int, 0, len(keys))
+	for index, key := range keys {
+		if c.callCount == 1 && slices.ContainsFunc(c.keys, func(other []byte) bool { return bytes.Equal(key, other) }) {
+			claimed = append(claimed, index)
+		} else {
+			others = append(others, index)
+		}
+	}
+	return slices.Insert(others, 0, claimed...)
 }
 
 func (t *Transaction) skipsChangedKeys() bool {
@@ -73,7 +118,7 @@ func (t *Transaction) CheckShortResult() error {
 		return nil
 	}
 	t.waiter.hasMissedRows = true
-	return t.Fail(errMissedRows)
+	return t.Fail(ErrRestartStatement)
 }
 
 // useCheckedLock reports whether write needs no request. The leader must know of an insert or a deletion.
@@ -98,41 +143,52 @@ func (c *Client) getLatestTimestamp(ctx context.Context) (uint64, error) {
 	return view.Timestamp, nil
 }
 
-// tryLocks is one round of LockAvailable. It adds the keys that it has locked or skipped to isLocked.
-func (t *Transaction) tryLocks(ctx context.Context, statement Statement, keys [][]byte, mode storepb.LockMode, maxCount int, isLocked map[string]bool) error {
-	candidates, ranks, maxCount := listCandidates(keys, maxCount, isLocked)
-	f := &flush{transaction: t, statement: statement, sequence: t.takeSequence(), isUnlogged: t.mayAcquire(maxCount)}
-	requests, err := f.buildLockRequests(candidates, ranks, mode, maxCount)
+// tryLocks is one round of LockAvailable. It adds the keys that it has locked or skipped to search.
+func (t *Transaction) tryLocks(ctx context.Context, search *lockSearch, keys [][]byte, maxCount int) error {
+	candidates, ranks, maxCount := listCandidates(keys, maxCount, search.isLocked)
+	f := &flush{transaction: t, statement: search.statement, sequence: t.takeSequence(), isUnlogged: t.mayAcquire(maxCount)}
+	requests, err := f.buildLockRequests(search, candidates, ranks, maxCount)
 	if err == nil {
 		err = f.sendRequests(ctx, requests)
 	}
 	// A repeated request may have locked more keys than it reports.
-	isValid := !f.hasUnansweredAttempt
+	isValid, areSkipsCurrent := !f.hasUnansweredAttempt, true
 	for index := 0; index < len(requests) && err == nil; index++ {
+		request := requests[index]
 		var isCurrent bool
-		isCurrent, err = f.checkSkippedKeys(ctx, requests[index])
-		isValid = isValid && isCurrent
+		isCurrent, err = f.checkSkippedKeys(ctx, search, request)
+		// The first maxCount candidates belong to the result whichever others are skipped.
+		hasOvertaken := slices.ContainsFunc(request.outcome.LockedRanks, func(rank uint32) bool { return int(rank) >= maxCount })
+		isValid = isValid && !request.needsRerouting() && (isCurrent || !hasOvertaken)
+		areSkipsCurrent = areSkipsCurrent && isCurrent
 	}
 	if err != nil {
 		return err
 	}
 	if !isValid {
+		clear(search.examinedTerms)
 		return t.release(ctx, f.sequence-1, f.sequence)
 	}
 	for _, request := range requests {
 		t.acquiredKeyCount.Add(int64(len(request.outcome.LockedRanks)))
 		for _, rank := range request.outcome.LockedRanks {
+			search.isLocked[string(candidates[rank])] = true
 			checked := &t.checkedLocks
-			if f.isUnlogged && statement.readTimestamp == t.statement.readTimestamp && len(checked.writes) < maxCheckedLockCount {
-				_ = checked.add(mode.GetLockKind(), candidates[rank], nil) // The leader has accepted the key.
+			if f.isUnlogged && f.statement.readTimestamp == t.statement.readTimestamp && len(checked.writes) < maxCheckedLockCount {
+				_ = checked.add(search.mode.GetLockKind(), candidates[rank], nil) // The leader has accepted the key.
 				checked.writes[len(checked.writes)-1].groupID = request.groupID
 			}
 		}
-		if request.isBlocked() {
-			isLocked[string(request.outcome.Key)] = false
+		if !areSkipsCurrent {
+			continue
 		}
-		for _, rank := range slices.Concat(request.outcome.LockedRanks, request.outcome.SkippedRanks) {
-			_, isLocked[string(candidates[rank])] = slices.BinarySearch(request.outcome.LockedRanks, rank)
+		if request.isBlocked() {
+			search.isLocked[string(request.outcome.Key)] = false
+		} else if len(request.outcome.LockedRanks) < maxCount {
+			search.examinedTerms[request.groupID] = request.outcome.Term
+		}
+		for _, rank := range request.outcome.SkippedRanks {
+			search.isLocked[string(candidates[rank])] = false
 		}
 	}
 	return nil
@@ -141,12 +197,10 @@ func (t *Transaction) tryLocks(ctx context.Context, statement Statement, keys []
 // listCandidates returns the distinct keys that are not in isLocked, the rank of each, and how many of them may be locked at once.
 func listCandidates(keys [][]byte, maxCount int, isLocked map[string]bool) ([][]byte, map[string]uint32, int) {
 	candidates, ranks := make([][]byte, 0, len(keys)), make(map[string]uint32, len(keys))
-	for index, key := range keys {
+	for _, key := range keys {
 		if _, isListed := ranks[string(key)]; isListed || isLocked[string(key)] {
 			// This row needs no further lock, and takes the place of a later one.
-			if index < maxCount {
-				maxCount = max(len(candidates), 1)
-			}
+			maxCount = min(maxCount, max(len(candidates), 1))
 		} else if _, isSkipped := isLocked[string(key)]; !isSkipped {
 			ranks[string(key)] = uint32(len(candidates))
 			candidates = append(candidates, key)
@@ -155,12 +209,12 @@ func listCandidates(keys [][]byte, maxCount int, isLocked map[string]bool) ([][]
 	return candidates, ranks, min(maxCount, len(candidates))
 }
 
-// buildLockRequests ranks candidates by their order. Groups cannot count together, so each may lock only
-// keys among the first maxCount, unless all earlier candidates are its own. It reports on the others.
-func (f *flush) buildLockRequests(candidates [][]byte, ranks map[string]uint32, mode storepb.LockMode, maxCount int) ([]*writeRequest, error) {
+// buildLockRequests ranks candidates by their order. A group may lock only keys among the first maxCount, and reports on the others:
+// groups cannot count together, and the holder of an earlier key may have ended. Neither applies to the leading keys of an examined group.
+func (f *flush) buildLockRequests(search *lockSearch, candidates [][]byte, ranks map[string]uint32, maxCount int) ([]*writeRequest, error) {
 	f.buffer.writes = make([]bufferedWrite, 0, len(candidates))
 	for _, key := range candidates {
-		if err := f.buffer.add(mode.GetLockKind(), key, nil); err != nil {
+		if err := f.buffer.add(search.mode.GetLockKind(), key, nil); err != nil {
 			return nil, err
 		}
 	}
@@ -175,7 +229,8 @@ func (f *flush) buildLockRequests(candidates [][]byte, ranks map[string]uint32, 
 		}
 	}
 	rankLimit := 0
-	for rankLimit < len(groupIDs) && groupIDs[rankLimit] == groupIDs[0] {
+	_, isExamined := search.examinedTerms[groupIDs[0]]
+	for isExamined && rankLimit < len(groupIDs) && groupIDs[rankLimit] == groupIDs[0] {
 		rankLimit++
 	}
 	for _, request := range requests {
@@ -186,7 +241,7 @@ func (f *flush) buildLockRequests(candidates [][]byte, ranks map[string]uint32, 
 
 // checkSkippedKeys reports whether the outcome of request stands. It does not if the route was outdated, or
 // if a key was skipped for the unresolved intent of a transaction that may have ended by the read timestamp.
-func (f *flush) checkSkippedKeys(ctx context.Context, request *writeRequest) (isCurrent bool, err error) {
+func (f *flush) checkSkippedKeys(ctx context.Context, search *lockSearch, request *writeRequest) (isCurrent bool, err error) {
 	client := f.transaction.client
 	if request.needsRerouting() {
 		if err := wait.Sleep(ctx, rerouteDelay); err != nil {
@@ -197,7 +252,9 @@ func (f *flush) checkSkippedKeys(ctx context.Context, request *writeRequest) (is
 	}
 	statement := &f.transaction.statement
 	statement.hasSkippedChanges = statement.hasSkippedChanges || request.outcome.HasSkippedChanges
-	if len(request.outcome.Blockers) == 0 {
+	// A holder of a key that the same leader has found available was open during the call. That examination omits spilled intents.
+	term, isExamined := search.examinedTerms[request.groupID]
+	if len(request.outcome.Blockers) == 0 || isExamined && term == request.outcome.Term && request.outcome.Key == nil {
 		return true, f.convertOutcome(request)
 	}
 	resolutions, err := client.findResolutionsTogether(ctx, request.outcome.Blockers)

@@ -49,6 +49,7 @@ type Statement struct {
 	isRowUnqualified bool
 	// hasSkippedChanges reports that LockAvailable has skipped a key whose last holder had committed.
 	hasSkippedChanges bool
+	claims            claimedKeys
 }
 
 func (s *Statement) restartsOnConflict() bool { return s.IsRestartable && s.MayChangeSnapshot }
@@ -174,14 +175,16 @@ func (t *Transaction) RestartStatement(ctx context.Context) error {
 		t.waitForLeadersRow(ctx)
 	}
 	t.restartCount++
+	t.waiter.earlierClaims = t.statement.claims
 	if t.waiter.deadlocked == nil && t.reuse.isComplete {
 		t.restartWithoutUndo()
 		return nil
 	}
 	if t.waiter.deadlocked == nil {
-		t.startUndo(t.statement.start, !errors.Is(t.err, errMissedRows))
+		t.startUndo(t.statement.start, true)
 		return nil
 	}
+	t.waiter.earlierClaims = claimedKeys{}
 	t.startUndo(t.statement.start, false)
 	if err := t.waitForTasks(ctx, 0); err != nil {
 		return err
