@@ -14,8 +14,8 @@
 // the leader for admission. The leader adds it as a learner, promotes it once it
 // has caught up, and removes its previous ID. Therefore no term, vote or
 // configuration is stored, and a message reaches only the incarnation that it
-// was addressed to. A member of meta that nobody can admit may prove that its disk
-// is current, and resume its identity (meta_identity.go).
+// was addressed to. A member of meta that can prove that its disk is current
+// resumes its identity instead (meta_identity.go).
 //
 // # Re-forming (I11)
 //

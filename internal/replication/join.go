@@ -26,6 +26,9 @@ func sendProto(destination link, method transport.Method, message proto.Message)
 }
 
 func (m *member) sendJoin(destination link) {
+	if m.canResumeIdentity() {
+		return
+	}
 	sendProto(destination, methodJoin, &replicationpb.JoinRequest{
 		GroupId:    m.groupID,
 		Member:     &replicationpb.Member{ReplicaId: m.replicaID, Node: m.host.self.encode(), IsLearner: true},

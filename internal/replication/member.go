@@ -231,6 +231,7 @@ func (m *member) receiveMessage(source link, message *raftpb.Message) {
 		if follower := m.configuration.getPeer(from); follower != nil && m.leading != nil {
 			follower.contactTick.Store(m.host.tick.Load())
 			m.penalizeSlowerFollowers(follower, message)
+			m.stepDownIfEntriesAreLost(message)
 		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		if !m.screenVoteRequest(message) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -89,6 +90,9 @@ func (m *member) recordAcknowledgment() {
 // canResumeIdentity reports whether the member would differ from the last process only as if that had been paused.
 func (m *member) canResumeIdentity() bool {
 	previous := m.identity.previous
+	if previous == nil {
+		return false
+	}
 	membership, acknowledged := previous.GetMembership(), decodePosition(previous.GetAcknowledged())
 	own := findMember(membership, previous.GetReplicaId())
 	isSameVoter := own != nil && !own.GetIsLearner() && decodeNode(own.GetNode()) == m.host.self && membership.GetClusterId() == m.metaRecord.GetClusterId()
@@ -99,10 +103,11 @@ func (m *member) canResumeIdentity() bool {
 	return isSameVoter && isSameEpoch && hasAcknowledged && !hasLaterChange
 }
 
-// resumeIdentity makes a member that nobody can admit a voter again, if its log has everything that it acknowledged.
-func (m *member) resumeIdentity() {
+// resumeIdentity makes a restarted member a voter again, if its log has everything that it acknowledged, and reports
+// whether it did. A new ID would need a quorum of the other voters until it has replaced the old one.
+func (m *member) resumeIdentity() bool {
 	if !m.canResumeIdentity() {
-		return
+		return false
 	}
 	previous := m.identity.previous
 	m.logger.Info("resuming the Raft identity of the last process, since the log has all entries that it acknowledged")
@@ -112,4 +117,14 @@ func (m *member) resumeIdentity() {
 	m.applier.mutex.Lock()
 	defer m.applier.unlock()
 	m.enterEpoch(previous.GetMembership())
+	return true
+}
+
+// stepDownIfEntriesAreLost repairs a voter that has resumed from an outdated record. Raft never resends what a follower has
+// acknowledged in the same term.
+func (m *member) stepDownIfEntriesAreLost(response *raftpb.Message) {
+	acknowledgedIndex := m.leading.voterProgress[response.GetFrom()].acknowledgedIndex
+	if response.GetReject() && response.GetTerm() == m.leading.term && response.GetRejectHint() < acknowledgedIndex && acknowledgedIndex <= response.GetIndex() {
+		m.stepDown()
+	}
 }

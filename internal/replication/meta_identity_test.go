@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -172,4 +173,51 @@ func TestMetaResumesWithAMemberThatWasRemovedWhileItWasDown(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestMetaResumesAfterKillsBesideARestartingMember(t *testing.T) {
+	for name, test := range map[string]struct{ voterCount, killedCount int }{"three voters": {3, 1}, "five voters": {5, 2}} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, func(_ *testing.T, c *cluster) {
+				if test.voterCount == 3 {
+					c.stopMetaZone()
+				}
+				voters := slices.Clone(c.metas[5-test.voterCount:])
+				for delay := time.Duration(0); delay < 400*time.Millisecond; delay += 3 * time.Millisecond {
+					c.random.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+					c.kill(voters[0])
+					c.start(voters[0])
+					time.Sleep(delay)
+					c.kill(voters[1:][:test.killedCount]...)
+					c.writeValues(1, 1)
+					c.start(voters...)
+					time.Sleep(2 * time.Second)
+				}
+				c.start(c.metas...)
+			})
+		})
+	}
+}
+
+// A member that is restored together with its runtime directory resumes without entries that it has acknowledged.
+func TestMetaRepairsAVoterWithAnOutdatedIdentityRecord(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		c.stopMetaZone()
+		member := c.metas[2]
+		if member == c.findLeaderMachine(0) {
+			member = c.metas[3]
+		}
+		c.kill(member)
+		diskBackup, runtimeBackup := member.disk.copyAfterPowerLoss(c.random), vfs.NewMem()
+		require.NoError(t, vfs.CopyAcrossFS(member.runtimeFiles, "identity", runtimeBackup, "identity"))
+		c.start(member)
+		time.Sleep(2 * time.Second)
+		c.writeValues(1, 3)
+		c.kill(member)
+		member.disk, member.runtimeFiles = diskBackup, runtimeBackup
+		c.start(member)
+		time.Sleep(2 * time.Second)
+		c.writeValues(1, 3)
+		c.start(c.metas...)
+	})
 }

@@ -20,8 +20,6 @@ const (
 	recoveryStagger = 50 * time.Millisecond
 	// electionDeadline is how long voters that could elect a leader are given to do so.
 	electionDeadline = 5 * time.Second
-	// resumptionDelay lets the members of a full restart start a new epoch, before any resumes its identity in the old one.
-	resumptionDelay = time.Second
 	// formingDelay leaves time for another member's attempt to finish.
 	formingDelay            = time.Second
 	recoveryWarningInterval = 5 * time.Second
@@ -88,11 +86,16 @@ func (r *metaRecovery) attempt(leaderlessFor time.Duration) error {
 	r.coordinator.endOldTimelines(ctx, responses)
 	survey := SurveyGroup(responses, 0)
 	r.observeEpoch(survey.Epoch)
+	// This follows endOldTimelines, so that members of a discarded history do not elect a leader first.
+	isResumed := false
+	if err := r.replica.host.runInLoop(ctx, func() error {
+		isResumed = r.replica.member.resumeIdentity()
+		return nil
+	}); err != nil || isResumed {
+		return err
+	}
 	inspected := metaResponses{responses, nodes[:r.memberCount]}
 	canElect := inspected.canElect(survey.Epoch)
-	if !survey.HasLeader && leaderlessFor > resumptionDelay && inspected.checkQuorum() != nil {
-		r.replica.host.inbox.offerTask(r.replica.member.resumeIdentity)
-	}
 	switch {
 	case survey.HasLeader, canElect && min(leaderlessFor, time.Since(r.observedTime)) < electionDeadline:
 		return nil

@@ -37,9 +37,11 @@ These were compared by reasoning; only the last was built.
 ## Design
 
 Before a member acts, it writes its Raft ID, term, vote, membership and last acknowledged position to one page of a file in `--runtime-dir`. The file's name includes the boot ID.
-The next process starts with a new ID as before. If meta has had no leader for a second, and too few members answer for a new epoch, it compares its log with the record, and takes the old ID again.
+The next process inspects the other members, which ends a discarded timeline, compares its log with the record, and takes the old ID again.
 
-Resuming at every restart would be faster, but a wrong record could then lose data after any rollback. Now it also takes two more members that are down.
+At first it did so only if meta had had no leader for a second and too few members answered, so that a wrong record could lose data only with two more members down.
+That left [a stall](../bugs/meta-stalls-after-crash-beside-joining-member.md) while the new ID replaced the old one. A loss from a wrong record still takes the other two
+holders of an entry to be unreachable, since a leader that notices the missing entries steps down, and its successor resends them.
 
 ## Why it is safe
 
@@ -51,7 +53,7 @@ A resumed member differs from the old process only as if that had been paused an
 | Acknowledged entries | The position is recorded before the acknowledgment. The log must hold it, and so every entry before it. |
 | Promises | A promise clears the record, and the log's promised epoch must equal the record's. |
 | Commit index | Lost. Raft needs it only to campaign with a recent membership, so a log with a later change does not resume. |
-| Acts of the new ID | It resumes only while it has not been admitted and has promised nothing, so it has only asked to join. |
+| Acts of the new ID | It resumes only while it has not been admitted and has promised nothing, so it has done nothing. |
 
 The one new assumption is that nobody restores the runtime directory together with the data directory within one boot. A snapshot of a machine's memory does so, but it also restores the running process, which no design survives.
 

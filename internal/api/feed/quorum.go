@@ -68,7 +68,7 @@ func (c Claim) CountWitnessesNeeded() int { return (len(c.ReplicaIDs) + 1) / 2 }
 
 // IsConfirmedBy reports whether witnesses prove that the leader that claimed c had no successor when
 // they were asked: a successor needs a majority in a higher term, which would include one of them.
-// A restarted member has a new Raft ID, so a disk that was rolled back confirms nothing (I10).
+// A member whose disk may have been rolled back has a new Raft ID, and so confirms nothing (I10).
 func (c Claim) IsConfirmedBy(witnesses []Claim) bool {
 	count := 0
 	for _, voterID := range c.ReplicaIDs {

@@ -83,22 +83,6 @@ func logGoroutines(t *testing.T, started *cluster.Cluster) {
 	}
 }
 
-// waitForMetaMembers ends a restart as docs/operations.md does. Three members tolerate no failure beside one that is still joining.
-func waitForMetaMembers(t *testing.T, operator *admin.Client, memberCount int) {
-	require.Eventually(t, func() bool {
-		status, err := operator.GetStatus(t.Context())
-		if err != nil || len(status.MetaMembers) != memberCount {
-			return false
-		}
-		for _, member := range status.MetaMembers {
-			if member.State != "leader" && member.State != "follower" {
-				return false
-			}
-		}
-		return true
-	}, sqltest.Timeout, 10*time.Millisecond)
-}
-
 func TestSubscriberSeesWholeOrdersThroughFaults(t *testing.T) {
 	t.Parallel()
 	started := clustertest.Start(t, cluster.Options{MetaCount: 3, GatewayCount: 2, Flags: map[cluster.Role][]string{cluster.RoleMeta: {"--gc-delay=1s"}}})
@@ -149,7 +133,6 @@ func TestSubscriberSeesWholeOrdersThroughFaults(t *testing.T) {
 		s.subscriber.WaitUntil("SELECT bool_or(remote_lsn > '"+survivor.MustRun("SELECT pg_current_wal_lsn()")+"') FROM pg_replication_origin_status", "t")
 		require.NoError(t, started.StartProcesses(ctx))
 		require.NoError(t, operator.WaitUntilHealthy(ctx))
-		waitForMetaMembers(t, operator, len(started.Metas))
 	}
 	stopTasks()
 	tasks.Wait()

@@ -1,6 +1,6 @@
 """docs/guarantees.md: with three meta members down, meta resumes when one restarts.
 
-meta-5 is down while the four others restart together. Then meta-2 and meta-3 are killed, and meta-5 restarts with its directories.
+meta-5 is down while the machines of the four others restart together, which removes their runtime files. Then meta-2 and meta-3 are killed, and meta-5 restarts with its directories.
 Expected: the three running members serve.
 Actual: they elect no leader until a fourth one runs.
 --control kills meta-5 together with meta-2 and meta-3. The script depends on timing.
@@ -22,6 +22,9 @@ with RecoveryCluster() as cluster:
     cluster.connect().execute("CREATE TABLE events (id serial PRIMARY KEY)")
     names = cluster.get_names("meta")[:5 if IS_CONTROL else 4]
     cluster.kill_together(cluster.get_names("meta"))
+    for link in (cluster.directory / "runtime").glob("*/*.log"):
+        if not link.resolve().is_relative_to(cluster.processes["meta-5"]["data_dir"]):
+            link.with_suffix("").unlink()
     cluster.restart_all(names)
     wait_until(lambda: has_service() and count_voters() == len(names), 60, f"{len(names)} voters")
     time.sleep(3)
