@@ -65,7 +65,7 @@ func newBackupStopCommand() *cobra.Command {
 			command.Println("Stopped archiving to", options.Location)
 		}
 		if err == nil && len(warnings) > 0 {
-			return errors.New("the last commits cannot be restored from the archive; take a new backup")
+			return errors.New("some times cannot be restored from the archive; take a new backup, unless 'ordex backup list' shows the time of this command")
 		}
 		return err
 	}
@@ -82,6 +82,7 @@ func newBackupListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		printWarnings(command, listing.Warnings)
 		if *usesJSON {
 			return json.NewEncoder(command.OutOrStdout()).Encode(listing)
 		}

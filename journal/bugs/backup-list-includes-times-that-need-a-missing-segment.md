@@ -3,7 +3,6 @@
 - **Found by:** The developer of the fixes to continuous backups (a model), as what they leave.
 - **Symptom:** After the segments of the only base backup were deleted, `backup list` printed the same range, and the restore failed.
 - **Cause:** The command reads no data file, and notices only missing log files.
-- **Open:** No fix was attempted.
-- **Left to try:** Compare each base backup's manifest with the names and sizes of its files.
-- **Test:** `backup_list_includes_times_that_need_a_missing_segment.py` in testing/knownbugs, an expected failure.
-- **Cost:** None, since nothing changed.
+- **Fix:** It verifies every file, also of ordinary backups, and warns of each damaged one. A restore of an idle time just before a base backup no longer starts from that base.
+- **Test:** `TestListOmitsDamagedBackups`, `TestDamagedArchiveNamesItsLastRestorableTime`.
+- **Cost:** The command downloads the whole location. So does, for the earlier files, the error of a restore from a damaged base backup.

@@ -22,6 +22,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"regexp"
+	"sync"
 
 	"github.com/jackc/pgerrcode"
 
@@ -44,6 +45,8 @@ type Archive struct {
 
 	address string
 	files   objectstore.Location
+	// intactNames has the segment files that VerifySegments has read.
+	intactNames sync.Map
 }
 
 // Initialize makes address a backup location, unless it is one.
@@ -67,7 +70,7 @@ func Open(ctx context.Context, address string) (*Archive, error) {
 	if err != nil {
 		return nil, sqlerror.New(pgerrcode.InvalidParameterValue, err.Error())
 	}
-	a := &Archive{func() {}, address, files}
+	a := &Archive{Pause: func() {}, address: address, files: files}
 	marker, err := objectstore.Read(ctx, files, markerName, nil)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):

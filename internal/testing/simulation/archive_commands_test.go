@@ -216,3 +216,56 @@ func TestStartDoesNotConfirmALogWithAMissingFile(t *testing.T) {
 		require.ErrorContains(a.t, err, "0000000004 is missing")
 	})
 }
+
+// alterFiles changes one bit of each file that pattern matches.
+func (a *archiveTest) alterFiles(pattern string) {
+	paths, _ := filepath.Glob(filepath.Join(a.location, pattern))
+	require.NotEmpty(a.t, paths, pattern)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(a.t, err)
+		content[len(content)/2] ^= 1
+		require.NoError(a.t, os.WriteFile(path, content, 0o600))
+	}
+}
+
+func TestStopTakesANewBaseIfAFileIsDamaged(t *testing.T) {
+	for _, pattern := range []string{"bases/*/files/*/*", "log/*/*04", "data/*/*/files/*/*"} {
+		runArchiveTest(t, day, func(a *archiveTest) {
+			expected := a.change("CREATE INDEX ON t (n)")
+			time.Sleep(5 * time.Second)
+			a.alterFiles("continuous/" + pattern)
+			a.stopArchiving()
+			a.requireLatestState(expected)
+			a.requireRangeEndsRestorable()
+		})
+	}
+}
+
+func TestArchiverReplacesADamagedBase(t *testing.T) {
+	runArchiveTest(t, day, func(a *archiveTest) {
+		for number := range 2 {
+			expected := a.insertRow()
+			a.alterFiles(fmt.Sprintf("continuous/bases/*%d/files/*/*", number+1))
+			a.requireRangeEndsRestorable()
+			time.Sleep(70 * time.Second)
+			a.requireLatestState(expected)
+		}
+	})
+}
+
+func TestListOmitsDamagedBackups(t *testing.T) {
+	runArchiveTest(t, 20*time.Second, func(a *archiveTest) {
+		a.query(fmt.Sprintf("CALL ordex_backup('%s')", a.location))
+		time.Sleep(13 * time.Second)
+		a.stopArchiving()
+		a.alterFiles("files/*/*")
+		a.alterFiles("continuous/bases/*2/files/*/*")
+		listing, err := backuptool.List(a.t.Context(), a.location)
+		require.NoError(a.t, err)
+		require.Empty(a.t, listing.BackupNames)
+		require.Len(a.t, listing.Warnings, 2)
+		require.Len(a.t, listing.Ranges, 1)
+		a.requireRangeEndsRestorable()
+	})
+}

@@ -125,6 +125,15 @@ func (a *archiveTest) listRanges() []backuptool.TimeRange {
 	return listing.Ranges
 }
 
+// requireRangeEndsRestorable restores the end of each listed range.
+func (a *archiveTest) requireRangeEndsRestorable() {
+	for _, period := range a.listRanges() {
+		endTime, err := time.Parse(time.RFC3339, period.To)
+		require.NoError(a.t, err)
+		a.requireRestorable(tableState{time: endTime})
+	}
+}
+
 func (a *archiveTest) listFiles() (paths []string) {
 	require.NoError(a.t, filepath.WalkDir(filepath.Join(a.location, "continuous"), func(path string, entry fs.DirEntry, _ error) error {
 		if !entry.IsDir() && entry.Name()[0] != '.' {
@@ -302,6 +311,7 @@ func TestDamagedArchiveNamesItsLastRestorableTime(t *testing.T) {
 				if damaged != nil {
 					require.NoError(a.t, os.WriteFile(path, damaged, 0o600))
 				}
+				a.requireRangeEndsRestorable()
 				switch err := a.restore(last); {
 				case filepath.Base(path) == "head" || filepath.Base(path) == "owner" || strings.HasSuffix(path, "log/0000000000/0000000001"): // The base backup follows this log file.
 					require.NoError(a.t, err)

@@ -3,10 +3,12 @@ package backup
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	archive "ordex.invalid/ordex.git/internal/api/backup"
 	"ordex.invalid/ordex.git/internal/api/backup/continuous"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 )
 
 // StartContinuous makes the cluster archive every commit, and keep each time restorable for retention. It returns when a base
@@ -28,6 +30,8 @@ func StopContinuous(ctx context.Context, options Options) (warnings []string, er
 type Listing struct {
 	Ranges      []TimeRange `json:"restorable_ranges"`
 	BackupNames []string    `json:"backups"`
+	// Warnings name the missing or damaged files for which times or backups are omitted.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // TimeRange is a period of a continuous backup, with both of its ends.
@@ -36,7 +40,7 @@ type TimeRange struct {
 	To   string `json:"to"`
 }
 
-// List reads a location, without a cluster.
+// List reads every file of a location, without a cluster.
 func List(ctx context.Context, location string) (Listing, error) {
 	listing := Listing{Ranges: []TimeRange{}, BackupNames: []string{}}
 	location, err := normalizeLocation(location)
@@ -51,19 +55,29 @@ func List(ctx context.Context, location string) (Listing, error) {
 	if err != nil {
 		return listing, err
 	}
-	ranges, rangeError := log.ListRanges(ctx)
+	reportDamage := func(err error) { listing.Warnings = append(listing.Warnings, sqlerror.Convert(err).Message) }
+	ranges, rangeError := log.ListRanges(ctx, reportDamage)
 	for _, period := range ranges {
 		listing.Ranges = append(listing.Ranges, TimeRange{continuous.FormatTime(period.Start), continuous.FormatTime(period.End)})
 	}
 	names, err := backups.ListBackups(ctx)
 	for _, name := range names {
+		manifest, _, err := backups.ReadManifest(ctx, name)
 		// A file with another name is a renamed backup, or belongs to another program.
-		if archive.ParseTime(name).IsZero() {
-			if _, _, err := backups.ReadManifest(ctx, name); err != nil {
-				continue
-			}
+		if err != nil && archive.ParseTime(name).IsZero() {
+			continue
 		}
-		listing.BackupNames = append(listing.BackupNames, name)
+		if err == nil {
+			err = backups.VerifySegments(ctx, manifest.Extents)
+		}
+		switch {
+		case err == nil:
+			listing.BackupNames = append(listing.BackupNames, name)
+		case continuous.IsDamage(err):
+			reportDamage(fmt.Errorf("the backup %s cannot be restored: %s", name, sqlerror.Convert(err).Message))
+		default:
+			return listing, err
+		}
 	}
 	return listing, cmp.Or(rangeError, err)
 }

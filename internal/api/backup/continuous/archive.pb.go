@@ -30,8 +30,10 @@ type Definition struct {
 	StreamId       uint64 `protobuf:"fixed64,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	FirstLogNumber uint64 `protobuf:"varint,2,opt,name=first_log_number,json=firstLogNumber,proto3" json:"first_log_number,omitempty"`
 	Retention      int64  `protobuf:"varint,3,opt,name=retention,proto3" json:"retention,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A base backup is due while the newest precedes this log file, since a command has found damage. From cluster version 5 on.
+	MinBaseLogNumber uint64 `protobuf:"varint,4,opt,name=min_base_log_number,json=minBaseLogNumber,proto3" json:"min_base_log_number,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Definition) Reset() {
@@ -81,6 +83,13 @@ func (x *Definition) GetFirstLogNumber() uint64 {
 func (x *Definition) GetRetention() int64 {
 	if x != nil {
 		return x.Retention
+	}
+	return 0
+}
+
+func (x *Definition) GetMinBaseLogNumber() uint64 {
+	if x != nil {
+		return x.MinBaseLogNumber
 	}
 	return 0
 }
@@ -619,12 +628,13 @@ var File_internal_api_backup_continuous_archive_proto protoreflect.FileDescripto
 
 const file_internal_api_backup_continuous_archive_proto_rawDesc = "" +
 	"\n" +
-	",internal/api/backup/continuous/archive.proto\x12\x10ordex.continuous\x1a internal/api/bulkpb/backup.proto\x1a!internal/api/metapb/changes.proto\x1a!internal/api/metapb/history.proto\"q\n" +
+	",internal/api/backup/continuous/archive.proto\x12\x10ordex.continuous\x1a internal/api/bulkpb/backup.proto\x1a!internal/api/metapb/changes.proto\x1a!internal/api/metapb/history.proto\"\xa0\x01\n" +
 	"\n" +
 	"Definition\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\x06R\bstreamId\x12(\n" +
 	"\x10first_log_number\x18\x02 \x01(\x04R\x0efirstLogNumber\x12\x1c\n" +
-	"\tretention\x18\x03 \x01(\x03R\tretention\"\x86\x02\n" +
+	"\tretention\x18\x03 \x01(\x03R\tretention\x12-\n" +
+	"\x13min_base_log_number\x18\x04 \x01(\x04R\x10minBaseLogNumber\"\x86\x02\n" +
 	"\bProgress\x12\x1d\n" +
 	"\n" +
 	"log_number\x18\x01 \x01(\x04R\tlogNumber\x12\x1b\n" +

@@ -3,9 +3,7 @@ package continuous
 import (
 	"context"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
-	"path"
 	"slices"
 
 	"github.com/klauspost/compress/s2"
@@ -146,27 +144,4 @@ func (a *Archive) CheckLogExists(ctx context.Context, number uint64) error {
 		err = file.Close()
 	}
 	return backup.ConvertFileError(err, a.GetLocation(name))
-}
-
-// CheckLogsExist fails if a log file in (after, through] is missing.
-func (a *Archive) CheckLogsExist(ctx context.Context, after, through uint64) error {
-	expected := after + 1
-	firstShard := expected / shardFileCount
-	listShard := func(ctx context.Context, index int) ([]numberedEntry, error) {
-		return a.listEntries(ctx, path.Dir(getShardedName(logDirectory, (firstShard+uint64(index))*shardFileCount)))
-	}
-	for files, err := range readAhead(ctx, int(through/shardFileCount)+1-int(firstShard), concurrentLogCount, listShard) {
-		if err != nil {
-			return err
-		}
-		for _, file := range files {
-			if file.number == expected {
-				expected++
-			}
-		}
-	}
-	if expected > through {
-		return nil
-	}
-	return backup.ConvertFileError(fs.ErrNotExist, a.GetLocation(getShardedName(logDirectory, expected)))
 }

@@ -164,7 +164,7 @@ func (p *Plan) ExplainExportError(ctx context.Context, err error) error {
 		}
 	}
 	bases, _, listError := p.archive.ListBases(ctx)
-	ranges, rangeError := p.archive.listRanges(ctx, slices.DeleteFunc(bases, func(base *Base) bool { return base.Number >= p.base.Number }))
+	ranges, rangeError := p.archive.listRanges(ctx, slices.DeleteFunc(bases, func(base *Base) bool { return base.Number >= p.base.Number }), func(error) {})
 	if listError != nil || rangeError != nil {
 		return err
 	}

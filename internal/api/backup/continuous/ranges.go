@@ -15,17 +15,17 @@ type loggedRange struct {
 	firstLogNumber, lastLogNumber uint64
 }
 
-// ListRanges returns the restorable periods, oldest first. It notices a missing log file, but verifies only a few.
-func (a *Archive) ListRanges(ctx context.Context) ([]TimeRange, error) {
+// ListRanges returns the restorable periods, oldest first. It reads every file, and gives the error of each damaged one to reportDamage.
+func (a *Archive) ListRanges(ctx context.Context, reportDamage func(error)) ([]TimeRange, error) {
 	bases, _, err := a.ListBases(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return a.listRanges(ctx, bases)
+	return a.listRanges(ctx, bases, reportDamage)
 }
 
-func (a *Archive) listRanges(ctx context.Context, bases []*Base) (ranges []TimeRange, err error) {
-	periods, err := a.listLoggedRanges(ctx, bases)
+func (a *Archive) listRanges(ctx context.Context, bases []*Base, reportDamage func(error)) (ranges []TimeRange, err error) {
+	periods, err := a.listLoggedRanges(ctx, bases, reportDamage)
 	if err != nil {
 		return nil, err
 	}
@@ -36,10 +36,25 @@ func (a *Archive) listRanges(ctx context.Context, bases []*Base) (ranges []TimeR
 	return ranges, err
 }
 
-func (a *Archive) listLoggedRanges(ctx context.Context, bases []*Base) (ranges []loggedRange, err error) {
-	numbers, err := a.listLogNumbers(ctx)
+func (a *Archive) listLoggedRanges(ctx context.Context, bases []*Base, reportDamage func(error)) (ranges []loggedRange, err error) {
+	if len(bases) == 0 {
+		return nil, nil
+	}
+	numbers, err := a.listIntactLogs(ctx, reportDamage)
 	var previous *Progress
 	for _, base := range bases {
+		if err != nil {
+			return nil, err
+		}
+		if err = a.verifyBase(ctx, base); IsDamage(err) {
+			reportDamage(err)
+			// A restore of a later time starts from this base.
+			if previous.GetChainStart() == base.Progress.ChainStart {
+				ranges[len(ranges)-1].End = min(ranges[len(ranges)-1].End, base.Time-1)
+			}
+			previous, err = nil, nil
+			continue
+		}
 		first, _ := slices.BinarySearch(numbers, base.Progress.LogNumber+1)
 		last, endTime, isReached := base.Progress, base.Time, false
 		sort.Search(len(numbers)-first, func(offset int) bool {

@@ -136,7 +136,11 @@ func (a *Archive) PlanTime(ctx context.Context, targetTime int64) (*Plan, error)
 		}
 		return commitclock.Sample{Time: targetTime, Timestamp: search.GetTimestamp()}, search.IsFinal()
 	})
-	switch closest := selectBase(selectChain(bases, base), search.GetTimestamp()); {
+	// A later base with the timestamp of targetTime may be damaged, which must not affect the times before it.
+	candidates := slices.DeleteFunc(selectChain(bases, base), func(other *Base) bool {
+		return other.Number > base.Number && other.Export.Manifest.Timestamp == search.GetTimestamp()
+	})
+	switch closest := selectBase(candidates, search.GetTimestamp()); {
 	case search.IsFinal() && closest == base || err != nil && !IsDamage(err):
 		return plan, err
 	case search.IsFinal() || search.GetTimestamp() != 0 && targetTime <= plan.Time:

@@ -3,6 +3,7 @@ package jobs
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"math"
 	"time"
 
@@ -18,6 +19,12 @@ import (
 
 // A base backup is due after half the retention, or once the log is as large as the last base, and at least minChainBytes.
 const minChainBytes = 1 << 30
+
+// The newest base backup and its log are verified after minVerificationInterval, or after verificationPauseFactor times the duration of the last verification.
+const (
+	minVerificationInterval = time.Minute
+	verificationPauseFactor = 100
+)
 
 // maintainBases takes base backups and deletes the expired ones, beside the writer of the log, until ctx ends.
 func (a *archiver) maintainBases(ctx context.Context) error {
@@ -41,10 +48,10 @@ func (a *archiver) setBaseProblem(err error) {
 	}
 }
 
-func (a *archiver) getProgress() (latest *continuous.Progress, retention int64) {
+func (a *archiver) getProgress() (latest *continuous.Progress, definition *continuous.Definition) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return proto.CloneOf(a.last.Progress), a.definition.Retention
+	return proto.CloneOf(a.last.Progress), a.definition
 }
 
 // takeNextBase deletes what expires until a base backup is due, and then takes it. A start that fails deletes nothing.
@@ -55,30 +62,48 @@ func (a *archiver) takeNextBase(ctx context.Context) error {
 		a.baseChainStart.Store(bases[len(bases)-1].Progress.ChainStart)
 		err = a.archive.CreateOwner(ctx, a.getClusterID(), latest.StreamId)
 	}
+	verificationTime := time.Now().Add(minVerificationInterval)
 	for first := (*continuous.Base)(nil); err == nil; err = wait.Sleep(ctx, logInterval) {
-		latest, retention := a.getProgress()
+		latest, definition := a.getProgress()
 		if newest := len(bases) - 1; newest >= 0 && bases[newest].Progress.StreamId != latest.StreamId && bases[newest].Progress.LogNumber > latest.LogNumber {
 			return a.newTakeoverError()
 		}
-		if oldest := continuous.FindOldestNeededBase(bases, latest, retention); oldest != nil && oldest != first && a.hasBase.Load() {
+		if oldest := continuous.FindOldestNeededBase(bases, latest, definition.Retention); oldest != nil && oldest != first && a.hasBase.Load() {
 			// A location that forbids deletions must still get its base backups.
 			first = oldest
 			a.setBaseProblem(a.archive.RemoveBefore(ctx, oldest))
 			latest, _ = a.getProgress()
 		}
-		if isBaseDue(bases, latest, retention) {
+		isDue := isBaseDue(bases, latest, definition)
+		if startTime := time.Now(); !isDue && startTime.After(verificationTime) {
+			isDue = a.isDamaged(ctx, bases[len(bases)-1], latest.LogNumber)
+			verificationTime = time.Now().Add(max(minVerificationInterval, verificationPauseFactor*time.Since(startTime)))
+			latest, _ = a.getProgress()
+		}
+		if isDue {
 			return a.takeBase(ctx, &continuous.Base{Number: nextNumber, Progress: latest})
 		}
 	}
 	return err
 }
 
-func isBaseDue(bases []*continuous.Base, latest *continuous.Progress, retention int64) bool {
+// isDamaged reports whether base or its log has a missing or damaged file. An inaccessible location is a problem that the writer of the log reports.
+func (a *archiver) isDamaged(ctx context.Context, base *continuous.Base, lastLogNumber uint64) bool {
+	damage := a.archive.Verify(ctx, base, lastLogNumber)
+	if _, err := continuous.Open(ctx, a.location); err != nil || !continuous.IsDamage(damage) {
+		return false
+	}
+	slog.Error("the archive is damaged, so a new base backup is due", "location", a.location, "error", damage)
+	return true
+}
+
+func isBaseDue(bases []*continuous.Base, latest *continuous.Progress, definition *continuous.Definition) bool {
 	if len(bases) == 0 {
 		return true
 	}
 	newest := bases[len(bases)-1]
-	return newest.Progress.ChainStart != latest.ChainStart || latest.ElapsedTime-newest.Progress.ElapsedTime >= retention/2 ||
+	return newest.Progress.ChainStart != latest.ChainStart || latest.ElapsedTime-newest.Progress.ElapsedTime >= definition.Retention/2 ||
+		newest.Progress.LogNumber < definition.MinBaseLogNumber && definition.MinBaseLogNumber <= latest.LogNumber ||
 		latest.LogBytes >= newest.Progress.LogBytes+max(backup.SumSizes(newest.Export.Manifest.Extents), minChainBytes)
 }
 

@@ -15,6 +15,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 )
@@ -56,6 +57,9 @@ func (m *Manager) StartArchiving(ctx context.Context, location string, retention
 	var base *continuous.Base
 	if err = m.putSlot(ctx, location, metapb.SlotKind_SLOT_KIND_ARCHIVE, definition); err == nil {
 		base, err = m.waitUntilRestorable(ctx, location)
+	}
+	if err == nil && !isNew {
+		err = m.verifyArchive(ctx, location, base)
 	}
 	if err == nil {
 		err = m.confirmOwnership(ctx, archive, definition.StreamId)
@@ -143,7 +147,7 @@ func (m *Manager) waitForArchiver(ctx context.Context, location string, isDone f
 	})
 }
 
-// waitUntilRestorable returns once a base backup and an unbroken log have all commits before this call. It returns that base.
+// waitUntilRestorable returns once a base backup and its log have all commits before this call. It returns that base, and verifies no file.
 // If the archive cannot get them, the error has the code SystemError.
 func (m *Manager) waitUntilRestorable(ctx context.Context, location string) (base *continuous.Base, err error) {
 	view, err := m.client.RefreshView(ctx)
@@ -183,10 +187,53 @@ func findRestorableBase(ctx context.Context, slot *metapb.Slot, timestamp uint64
 	if base == nil {
 		return nil, cmp.Or(err, fmt.Errorf("log file %d has no complete and intact base backup", slot.Progress))
 	}
-	if err := archive.CheckLogsExist(ctx, base.Progress.LogNumber, slot.Progress); err != nil {
-		return nil, err
+	if base.Progress.LogNumber < definition.MinBaseLogNumber {
+		return nil, nil
 	}
 	return base, nil
+}
+
+// verifyArchive reads the files from which base restores the latest state. If one is damaged, it waits for a new base backup, and
+// still fails with the code SystemError, since the times before that are lost. The caller holds the lock of the location.
+func (m *Manager) verifyArchive(ctx context.Context, location string, base *continuous.Base) error {
+	slot, err := m.findSlot(ctx, location)
+	if slot == nil {
+		return cmp.Or(err, newNoArchiveError(location))
+	}
+	archive, damage := continuous.Open(ctx, location)
+	if damage == nil {
+		damage = verifyUnlessReplaced(ctx, archive, base, slot.Progress)
+	}
+	if damage == nil || ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	problem := sqlerror.Convert(damage).Message
+	if !continuous.IsDamage(damage) || m.client.Node.GetClusterVersion() < version.Correctness {
+		return newArchiveProblemError(location, problem)
+	}
+	definition := &continuous.Definition{}
+	err = proto.Unmarshal(slot.Definition, definition)
+	if definition.MinBaseLogNumber = slot.Progress + 1; err == nil {
+		err = m.putSlot(ctx, location, metapb.SlotKind_SLOT_KIND_ARCHIVE, definition)
+	}
+	if err == nil {
+		base, err = m.waitUntilRestorable(ctx, location)
+	}
+	if err != nil {
+		return err
+	}
+	return sqlerror.Newf(pgerrcode.SystemError, "%s; a new base backup has the times from %s on", problem, continuous.FormatTime(base.Time))
+}
+
+// verifyUnlessReplaced ignores the files that have expired during the call, because a later base backup has replaced base.
+func verifyUnlessReplaced(ctx context.Context, archive *continuous.Archive, base *continuous.Base, lastLogNumber uint64) error {
+	damage := archive.Verify(ctx, base, lastLogNumber)
+	if continuous.IsDamage(damage) {
+		if bases, _, _ := archive.ListBases(ctx); len(bases) > 0 && bases[0].Number > base.Number && bases[0].Progress.StreamId == base.Progress.StreamId {
+			return nil
+		}
+	}
+	return damage
 }
 
 func newArchiveProblemError(location, problem string) error {
@@ -201,15 +248,20 @@ func describeArchiverProblem(err error) (warnings []string, _ error) {
 	return nil, err
 }
 
-// StopArchiving ends a continuous backup once all earlier commits are restorable. If it cannot archive them, it ends with a warning.
+// StopArchiving ends a continuous backup once all earlier commits are restorable. If it cannot archive them or finds a damaged file, it ends with a warning.
 func (m *Manager) StopArchiving(ctx context.Context, location string) (warnings []string, err error) {
 	locks, err := m.lockLocation(ctx, location)
 	if err != nil {
 		return nil, err
 	}
 	defer locks.Close()
-	_, err = m.waitUntilRestorable(ctx, location)
-	if warnings, err = describeArchiverProblem(err); err != nil {
+	base, err := m.waitUntilRestorable(ctx, location)
+	if warnings, err = describeArchiverProblem(err); base != nil {
+		err = m.verifyArchive(ctx, location, base)
+	}
+	if sqlerror.HasCode(err, pgerrcode.SystemError) {
+		warnings = []string{sqlerror.Convert(err).Message}
+	} else if err != nil {
 		return nil, err
 	}
 	return warnings, m.dropArchiveSlot(ctx, location, locks)
