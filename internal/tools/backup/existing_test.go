@@ -134,3 +134,22 @@ func TestRestoredTableKeepsItsConstraintsAndAdvancesAnUnusedSequence(t *testing.
 	client.Expect("SELECT count(*) - count(DISTINCT conname) FROM pg_constraint WHERE conrelid = 'orders'::regclass", "0")
 	client.Expect("SELECT nextval('ids')", "1000")
 }
+
+func TestRestoreOfPublicationWaitsForWriters(t *testing.T) {
+	t.Parallel()
+	options := Options{DSN: sqltest.StartCluster(t).DSNs[0], Location: t.TempDir()}
+	client, writer := sqltest.Connect(t, options.DSN), sqltest.Connect(t, options.DSN)
+	client.MustRun("CREATE PUBLICATION shop FOR ALL TABLES")
+	_, err := Write(t.Context(), options)
+	require.NoError(t, err)
+	client.MustRun("DROP PUBLICATION shop; CREATE TABLE visits (id int)")
+	writer.MustRun("BEGIN; INSERT INTO visits VALUES (1)")
+	outcome := make(chan error, 1)
+	go func() {
+		_, err := Restore(t.Context(), options, Selection{})
+		outcome <- err
+	}()
+	client.WaitUntil("SELECT count(*) > 0 FROM pg_locks WHERE NOT granted", "t")
+	writer.Expect("COMMIT", "COMMIT")
+	require.NoError(t, <-outcome)
+}

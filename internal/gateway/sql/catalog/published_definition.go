@@ -3,6 +3,7 @@ package catalog
 import (
 	"encoding/json"
 	"fmt"
+	"reflect"
 	"slices"
 )
 
@@ -13,9 +14,14 @@ type Membership struct {
 	Operations      []Operation `json:"operations"`
 }
 
-// Equal takes two filters as equal only if they are from the same statement.
+// Equal compares the filters by their expressions.
 func (m Membership) Equal(other Membership) bool {
-	return m.PublicationName == other.PublicationName && slices.Equal(m.Operations, other.Operations) && slices.Equal(m.Columns, other.Columns) && m.Filter == other.Filter
+	return m.PublicationName == other.PublicationName && slices.Equal(m.Operations, other.Operations) && slices.Equal(m.Columns, other.Columns) && m.HasSameFilter(other)
+}
+
+// HasSameFilter reports whether m and other publish the same rows.
+func (m Membership) HasSameFilter(other Membership) bool {
+	return reflect.DeepEqual(m.Filter, other.Filter)
 }
 
 // FindMembership returns the zero value unless publication, which may be nil, has table.

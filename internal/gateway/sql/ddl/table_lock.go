@@ -89,6 +89,11 @@ func (t *Transaction) lockObjects(ctx context.Context, mode metapb.ObjectLockMod
 		if t.host.GetReader().Snapshot().Catalog.GetTable(stored.GetID()).GetVersion() != stored.GetVersion() {
 			return markLockWaitConflict(NewConcurrentChangeError(stored))
 		}
+		if table, isTable := committed.GetEntry(id).(*catalog.Table); isTable && mode == metapb.ModeSchemaChange {
+			if err := t.manager.CheckPublications(committed, committed, table); err != nil {
+				return markLockWaitConflict(err)
+			}
+		}
 	}
 	return nil
 }

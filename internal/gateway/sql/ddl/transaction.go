@@ -248,14 +248,16 @@ func (t *Transaction) listSplitKeys() (keys [][]byte) {
 
 // PrepareCommit adds the changes to the host's writes, which the caller then commits.
 func (t *Transaction) PrepareCommit(ctx context.Context) error {
-	if err := t.excludeWritersOfRepublishedTables(ctx); err != nil {
+	if err := t.waitForRemainingWriters(ctx); err != nil {
 		return err
 	}
-	if err := t.waitForRemainingWriters(ctx); err != nil {
+	requiredVersion, err := t.lockRepublishedTables(ctx)
+	if err != nil {
 		return err
 	}
 	change, err := t.buildChange()
 	if err == nil {
+		change.ExpectedCatalogVersion = requiredVersion
 		err = checkCatalogSize(t.manager.client.Mirror.GetLatestView().Catalog, change)
 	}
 	if err == nil {

@@ -42,13 +42,22 @@ func (m *Manager) Restore(ctx context.Context, request RestoreRequest) (summary 
 		}
 	}
 	summary.DifferingObjects = restored.listDifferingObjects()
+	guard := m.schemas.NewPublicationGuard()
+	defer guard.Close()
+	buildChange := func(snapshot *kv.Snapshot, schema *catalog.Catalog) (*metapb.CatalogChange, error) {
+		change, err := restored.buildChange(ctx, m.schemas.Begin(nil, schema), snapshot)
+		if change != nil && err == nil {
+			err = guard.LockTables(ctx, snapshot, schema, restored.objects, change)
+		}
+		return change, err
+	}
 	if len(restored.tables) == 0 {
 		return summary, m.schemas.CommitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
 			schema, err := m.schemas.LoadCatalog(snapshot)
 			if err != nil {
 				return nil, err
 			}
-			return restored.buildChange(ctx, m.schemas.Begin(nil, schema), snapshot)
+			return buildChange(snapshot, schema)
 		})
 	}
 	definition := &metapb.Job{Kind: metapb.JobKind_JOB_KIND_RESTORE, Description: request.Location, State: job.StateSampling, IndexIds: slices.Sorted(maps.Values(newIndexIDs))}
@@ -62,7 +71,7 @@ func (m *Manager) Restore(ctx context.Context, request RestoreRequest) (summary 
 		}
 		summary.ByteCount = status.Job.ByteCount + source.replayedBytes
 		return m.schemas.CommitJobChange(ctx, running, job.StateSucceeded, func(reader *kv.Reader, schema *catalog.Catalog) (*metapb.CatalogChange, error) {
-			return restored.buildChange(ctx, m.schemas.Begin(nil, schema), reader.Snapshot())
+			return buildChange(reader.Snapshot(), schema)
 		})
 	})
 	return summary, err

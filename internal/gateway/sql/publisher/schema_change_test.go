@@ -214,6 +214,25 @@ func TestPublicationChangeWaitsForWriters(t *testing.T) {
 	require.Empty(t, readChanges(t, owner, "shop"))
 }
 
+func TestFixedSnapshotCannotMissChangeOfPublication(t *testing.T) {
+	t.Parallel()
+	started := sqltest.StartCluster(t)
+	owner, writer := sqltest.Connect(t, started.DSNs[0]), sqltest.Connect(t, started.DSNs[1])
+	owner.MustRun("CREATE SCHEMA app; CREATE TABLE app.items (id int); CREATE TABLE filtered (id int); CREATE PUBLICATION shop")
+	for _, test := range [][2]string{
+		{"INSERT INTO app.items VALUES (1)", "ERROR 40001"}, {"TRUNCATE app.items", "ERROR 40001"},
+		{"CREATE TABLE app.copy AS SELECT 1", "ERROR 40001"}, {"INSERT INTO filtered VALUES (1)", "INSERT 0 1"},
+	} {
+		owner.MustRun("ALTER PUBLICATION shop SET TABLE filtered WHERE (id > 0)")
+		writer.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE filtered")
+		owner.MustRun("ALTER PUBLICATION shop ADD TABLES IN SCHEMA app")
+		// The lock of an existing table would also update the view of the writer's gateway.
+		sqltest.Connect(t, started.DSNs[1]).MustRun("TABLE filtered")
+		writer.Expect(test[0], test[1])
+		writer.MustRun("ROLLBACK")
+	}
+}
+
 // The second transaction reserves its units in a row that lacks those of the first.
 func TestEscrowUpdateArrivesWithCommittedValue(t *testing.T) {
 	t.Parallel()

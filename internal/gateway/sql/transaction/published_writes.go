@@ -4,6 +4,9 @@ import (
 	"context"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
@@ -25,6 +28,15 @@ func (w *publishedWrites) addDefinition(definition catalog.PublishedDefinition) 
 	}
 	w.definitions = append(w.definitions, definition)
 	return uint64(len(w.definitions) - 1)
+}
+
+// checkPublications follows the lock of a written table, and refuses a snapshot that lacks a change of its publications.
+func (t *Transaction) checkPublications(table *catalog.Table) error {
+	err := t.services.Schemas.CheckPublications(t.committedSchema, t.schema, table)
+	if sqlerror.HasCode(err, pgerrcode.SerializationFailure) && t.MayChangeSnapshot() {
+		return kv.ErrRestartStatement
+	}
+	return err
 }
 
 // GetEventSource precedes a statement's writes of table.

@@ -96,6 +96,11 @@ func (t *Transaction) UseTable(ctx context.Context, table *catalog.Table, use Ta
 	if hasWaited, err := t.waitForUpdatePause(ctx, table, use, isWritten); hasWaited && t.MayChangeSnapshot() || err != nil {
 		return cmp.Or(err, kv.ErrRestartStatement)
 	}
+	if isWritten {
+		if err := t.checkPublications(table); err != nil {
+			return err
+		}
+	}
 	if use != AddsRows {
 		t.statement.lockedTableIDs = appendUnique(t.statement.lockedTableIDs, table.ID)
 		t.lockedTableIDs = appendUnique(t.lockedTableIDs, table.ID)

@@ -1,0 +1,134 @@
+package ddl
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
+)
+
+// A writer is checked, and writes its events, under the publications of its statement, but is decoded with those of its commit. So the commit
+// of a publication locks the tables that it publishes differently, and a writer that has got its lock compares its publications with the latest.
+
+// lockRepublishedTables precedes the commit. It returns the catalog version that the commit requires, or 0.
+func (t *Transaction) lockRepublishedTables(ctx context.Context) (requiredVersion uint64, err error) {
+	var changes []objectChange
+	for _, change := range t.objectChanges {
+		if cmp.Or(change.committed, change.working).Kind == catalog.KindPublication {
+			changes = append(changes, change)
+		}
+	}
+	if len(changes) == 0 {
+		return 0, nil
+	}
+	for lockedIDs := map[uint32]bool{}; ; {
+		if err := t.host.RenewSnapshot(ctx); err != nil {
+			return 0, err
+		}
+		listUnlocked := func(schema *catalog.Catalog) []uint32 {
+			return slices.DeleteFunc(listRepublishedTables(schema, changes), func(id uint32) bool {
+				return lockedIDs[id] || t.changes[id] != nil && t.changes[id].committed == nil
+			})
+		}
+		tableIDs := listUnlocked(t.schema)
+		if len(tableIDs) == 0 {
+			err := t.manager.WithSnapshot(ctx, func(reader *kv.Reader) error {
+				latest, err := t.manager.LoadCatalog(reader.Snapshot())
+				if err != nil {
+					return err
+				}
+				// A fixed snapshot lacks the tables that have since been created, or moved into a published schema.
+				if tableIDs = listUnlocked(latest); len(tableIDs) > 0 && !t.host.MayChangeSnapshot() {
+					return NewConcurrentChangeError(latest.GetEntry(tableIDs[0]))
+				}
+				requiredVersion = getRequiredVersion(reader.Snapshot(), changes)
+				return nil
+			})
+			if err != nil || len(tableIDs) == 0 {
+				return requiredVersion, err
+			}
+		}
+		if err := t.host.LockObjects(ctx, metapb.ModeSchemaChange, tableIDs...); err != nil {
+			return 0, err
+		}
+		for _, id := range tableIDs {
+			lockedIDs[id] = true
+		}
+	}
+}
+
+// listRepublishedTables returns the IDs of the tables of schema that changes publish differently.
+func listRepublishedTables(schema *catalog.Catalog, changes []objectChange) (tableIDs []uint32) {
+	for _, table := range schema.ListTables() {
+		if slices.ContainsFunc(changes, func(change objectChange) bool {
+			before, _ := schema.FindMembership(change.committed, table)
+			after, _ := schema.FindMembership(change.working, table)
+			return !before.Equal(after)
+		}) {
+			tableIDs = append(tableIDs, table.ID)
+		}
+	}
+	return tableIDs
+}
+
+// getRequiredVersion returns the catalog version of snapshot if changes also apply to the tables of a later catalog, which have no lock. Otherwise it returns 0.
+func getRequiredVersion(snapshot *kv.Snapshot, changes []objectChange) uint64 {
+	hasImplicitTables := func(object *catalog.Object) bool {
+		return object != nil && (object.Publication.HasAllTables || len(object.Publication.SchemaIDs) > 0)
+	}
+	if slices.ContainsFunc(changes, func(change objectChange) bool {
+		return hasImplicitTables(change.committed) || hasImplicitTables(change.working)
+	}) {
+		return snapshot.Catalog.Version
+	}
+	return 0
+}
+
+// PublicationGuard adds publications outside an SQL transaction.
+type PublicationGuard struct {
+	locker Locker
+	// Close releases the locks.
+	Close func()
+}
+
+// NewPublicationGuard returns a guard, which the caller closes after the commit.
+func (m *Manager) NewPublicationGuard() PublicationGuard {
+	locker, closeLocker := m.newBackgroundLocker()
+	return PublicationGuard{locker, closeLocker}
+}
+
+// LockTables waits for the writers of the tables of schema that the publications among added have, and makes change require that catalog.
+func (g PublicationGuard) LockTables(ctx context.Context, snapshot *kv.Snapshot, schema *catalog.Catalog, added []*catalog.Object, change *metapb.CatalogChange) error {
+	var changes []objectChange
+	for _, object := range added {
+		if object.Kind == catalog.KindPublication {
+			changes = append(changes, objectChange{working: object})
+		}
+	}
+	change.ExpectedCatalogVersion = getRequiredVersion(snapshot, changes)
+	return g.locker.LockObjects(ctx, metapb.ModeSchemaChange, listRepublishedTables(schema, changes)...)
+}
+
+// CheckPublications follows the lock of table, which schema has. It fails with 40001 if the latest publications differ for it from
+// those of committed, the catalog of the snapshot.
+func (m *Manager) CheckPublications(committed, schema *catalog.Catalog, table *catalog.Table) error {
+	stored := m.client.Mirror.GetLatestView().Catalog
+	if stored.Version == committed.Version {
+		return nil
+	}
+	latest, err := m.DecodeCatalog(stored)
+	if err != nil {
+		return err
+	}
+	for _, publication := range slices.Concat(committed.ListPublications(), latest.ListPublications()) {
+		before, _ := schema.FindMembership(committed.GetObject(publication.ID), table)
+		after, _ := schema.FindMembership(latest.GetObject(publication.ID), table)
+		if !before.Equal(after) {
+			return NewConcurrentChangeError(publication)
+		}
+	}
+	return nil
+}

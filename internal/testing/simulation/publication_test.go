@@ -1,0 +1,82 @@
+package simulation
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/gateway/kv"
+)
+
+// The delays cover each step of the publication's commit on a slow gateway.
+func TestPublicationWaitsForWriterOfConcurrentlyCreatedTable(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const latency = 10 * time.Millisecond
+		a := startArchiveCluster(t, filepath.Join(t.TempDir(), "archive"), 1)
+		a.query("CREATE TABLE orders (id int)")
+		a.query("SELECT pg_create_logical_replication_slot('main', 'pgoutput')")
+		writer, err := openSession(a.gateways[0], nil)
+		require.NoError(t, err)
+		defer writer.close()
+		write := func(sql string) {
+			_, err := writer.send(simpleQuery, sql)
+			require.NoError(t, err, sql)
+		}
+		a.network.SlowDown(a.gateways[1].address, latency)
+		publishedCount := 0
+		for delay := time.Duration(0); publishedCount < 5; delay += latency {
+			a.query("DROP PUBLICATION IF EXISTS shop; DROP TABLE IF EXISTS visits")
+			published := make(chan struct{})
+			go func() {
+				defer close(published)
+				_, err := sendQuery(a.gateways[1], "CREATE PUBLICATION shop FOR ALL TABLES")
+				assert.NoError(t, err)
+			}()
+			time.Sleep(delay)
+			write("CREATE TABLE visits (id int PRIMARY KEY)")
+			write("BEGIN; INSERT INTO visits VALUES (1)")
+			expectedCount := 0
+			select {
+			case <-published:
+				write("INSERT INTO orders VALUES (1)")
+				expectedCount, publishedCount = 2, publishedCount+1
+			case <-time.After(time.Second):
+			}
+			write("COMMIT")
+			<-published
+			require.Equal(t, fmt.Sprintf("[[%d]]", expectedCount), fmt.Sprint(a.query(`SELECT count(*) FROM
+				pg_logical_slot_get_binary_changes('main', NULL, NULL, 'proto_version', '1', 'publication_names', 'shop') WHERE encode(data, 'hex') LIKE '49%'`)), delay)
+		}
+	})
+}
+
+// The descriptors of all tables can exceed the size limit of a commit.
+func TestPublicationChangeStoresNoTable(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		a := startArchiveCluster(t, filepath.Join(t.TempDir(), "archive"), 1)
+		a.query("CREATE TABLE orders (id int)")
+		node, err := transport.NewNode(transport.Config{Network: a.network.Attach("observer"), MetaAddresses: a.metaAddresses})
+		require.NoError(t, err)
+		defer node.Close()
+		client, err := kv.Open(t.Context(), node, kv.Config{DisableHotCache: true})
+		require.NoError(t, err)
+		defer client.Close()
+		listTables := func() []*metapb.Table {
+			view, err := client.RefreshView(t.Context())
+			require.NoError(t, err)
+			return slices.DeleteFunc(slices.Clone(view.Catalog.Tables), func(table *metapb.Table) bool { return table.IsObject })
+		}
+		expectedVersion := listTables()[0].Version
+		for _, sql := range []string{"CREATE PUBLICATION shop FOR ALL TABLES", "ALTER PUBLICATION shop SET (publish = 'insert')", "DROP PUBLICATION shop"} {
+			a.query(sql)
+			require.Equal(t, expectedVersion, listTables()[0].Version, sql)
+		}
+	})
+}
