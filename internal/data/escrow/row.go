@@ -60,3 +60,33 @@ func (r Row) Apply(update *Update) (isValid bool) {
 	}
 	return isValid
 }
+
+// Rebase returns r, which update has produced from an outdated row, with the updates of other transactions that later has.
+// later has been produced by laterUpdate, a later total of the same transaction. r keeps the fields that this has assigned.
+func (r Row) Rebase(update *Update, later Row, laterUpdate *Update) Row {
+	if !r.HasFields(laterUpdate) || !later.HasFields(laterUpdate) {
+		return r
+	}
+	rebased := Row{r.formatVersion, append(slices.Clone(later.fields), r.fields[min(len(later.fields), len(r.fields)):]...)}
+	for _, assignment := range laterUpdate.Assignments {
+		rebased.fields[assignment.Field] = r.fields[assignment.Field]
+	}
+	for _, addition := range laterUpdate.Additions {
+		number := Number{later.fields[addition.Field]}.Subtract(addition.Delta)
+		if earlier := update.findAddition(addition.Field); earlier != nil {
+			number = number.Add(earlier.Delta)
+		}
+		rebased.fields[addition.Field] = number.Datum
+	}
+	return rebased
+}
+
+// FillNulls returns r, with the field of other in place of each NULL.
+func (r Row) FillNulls(other Row) Row {
+	for index := range min(len(r.fields), len(other.fields)) {
+		if r.fields[index].IsNull() {
+			r.fields[index] = other.fields[index]
+		}
+	}
+	return r
+}

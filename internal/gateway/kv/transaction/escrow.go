@@ -117,6 +117,18 @@ func (t *Transaction) useReservation(key []byte) bool {
 	return isReserved
 }
 
+// FindEscrowUpdate returns the encoded total of the transaction's escrow updates of key, or nil. isCurrent reports that the statement's
+// Put of key is one of them.
+func (t *Transaction) FindEscrowUpdate(key []byte) (total []byte, isCurrent bool) {
+	if row := &t.lockedRow; row.isReservationUsed && bytes.Equal(key, row.key) {
+		return row.reservation.message.Update, true
+	}
+	if update := findLastUpdate(t.escrow.updates, key); update != nil {
+		return update.message.Update, false
+	}
+	return nil, false
+}
+
 // releaseUnusedReservation ends a statement whose own filter has dropped the row.
 func (t *Transaction) releaseUnusedReservation(ctx context.Context) error {
 	if t.lockedRow.reservation.Update == nil || t.lockedRow.isReservationUsed {

@@ -32,7 +32,8 @@ const (
 	// EventInsert and EventUpdate have the new primary entry.
 	EventInsert EventKind = iota + 1
 	EventUpdate
-	// EventEscrowUpdate is an EventUpdate whose escrow columns may lack the updates of transactions that commit earlier.
+	// EventEscrowUpdate is an EventUpdate that may lack the escrow updates of transactions that commit earlier. The transaction's
+	// total escrow.Update of the row, with its length, precedes the entry.
 	EventEscrowUpdate
 	// EventDelete has the former key, and a value only if the key does not hold the replica identity.
 	EventDelete
@@ -42,6 +43,8 @@ const (
 	EventTruncate
 	// EventDefinition has a catalog.PublishedDefinition. A transaction without schema changes omits these.
 	EventDefinition
+	// EventEscrowResult has the entry after the EventEscrowUpdates of its key. It precedes an ordinary write, which hides their result from the commit.
+	EventEscrowResult
 )
 
 // The options of an EventTruncate.
@@ -75,8 +78,15 @@ func ParseEvent(change storepb.Change) (_ Event, isEvent bool) {
 
 // EventSource is the table of a statement as the origin of events. The zero value writes none.
 type EventSource struct {
-	IsPublished, MayUseEscrow bool
-	DefinitionIndex           uint64
+	IsPublished     bool
+	DefinitionIndex uint64
+	// Escrow is nil unless the transaction has written a published table.
+	Escrow EscrowSource
+}
+
+// EscrowSource has the escrow updates of a transaction. *kv.Transaction implements it.
+type EscrowSource interface {
+	FindEscrowUpdate(key []byte) (total []byte, isCurrent bool)
 }
 
 // WriteTableEvent writes an event that concerns no row of table. It ignores event.Key.
@@ -93,6 +103,14 @@ func (w *Writer) beginEvent(event Event) {
 
 // recordChange follows the index entries of a changed row. oldRow is nil for an insert, and newRow for a deletion.
 func (w *Writer) recordChange(table *catalog.Table, oldRow, newRow []types.Datum) {
+	var total []byte
+	isEscrowUpdate := false
+	if w.Events.Escrow != nil && oldRow != nil {
+		w.key, _ = table.GetPrimaryIndex().Layout.AppendKey(w.key[:0], oldRow)
+		if total, isEscrowUpdate = w.Events.Escrow.FindEscrowUpdate(w.key); total != nil && !isEscrowUpdate {
+			w.writeRowEvent(EventEscrowResult, table, oldRow, oldRow)
+		}
+	}
 	switch {
 	case !w.Events.IsPublished:
 		if oldRow != nil {
@@ -102,15 +120,14 @@ func (w *Writer) recordChange(table *catalog.Table, oldRow, newRow []types.Datum
 		w.writeRowEvent(EventInsert, table, newRow, newRow)
 	case newRow == nil:
 		w.writeRowEvent(EventDelete, table, oldRow, copyOldRow(table, oldRow))
+	case isEscrowUpdate:
+		w.beginEvent(Event{Number: NewEventNumber(), Kind: EventEscrowUpdate, DefinitionIndex: w.Events.DefinitionIndex})
+		w.Sink.WriteOldRow(w.key, table.GetPrimaryIndex().Layout.AppendValue(varint.AppendBytes(w.value, total), newRow))
 	default:
 		if isAnyChanged(table.ListReplicaIdentity(), oldRow, newRow) {
 			w.writeRowEvent(EventOldRow, table, oldRow, copyOldRow(table, oldRow))
 		}
-		kind := EventUpdate
-		if w.Events.MayUseEscrow {
-			kind = EventEscrowUpdate
-		}
-		w.writeRowEvent(kind, table, newRow, newRow)
+		w.writeRowEvent(EventUpdate, table, newRow, newRow)
 	}
 }
 

@@ -248,7 +248,7 @@ func (d *decoder) sendCommit() error {
 	}
 	var err error
 	if d.hasEvents {
-		err = d.changes.sortEvents()
+		err = d.changes.sortEvents(d.previousRelations != nil)
 	} else {
 		err = d.changes.sortChanges(d.relations)
 	}

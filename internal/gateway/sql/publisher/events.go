@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/varint"
 	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/data/escrow"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
 )
@@ -45,11 +47,12 @@ func (d *decoder) findEventRelation(event mutation.Event) (*relation, error) {
 	return d.relations.findRelation(encoding.GetIndexID(event.Key))
 }
 
-// sortEvents follows the last addChange. An escrow update learns its row only at the commit, so one that ends the events of its key gets the committed value.
-func (c *commitChanges) sortEvents() error {
+// sortEvents follows the last addChange. An escrow update learns its row only from a later write of its transaction, or from the commit.
+func (c *commitChanges) sortEvents(hasSchemaChanges bool) error {
 	c.uniqueEntries.Close()
 	defer c.rows.Close()
-	var pending mutation.Event
+	// escrowUpdates are those of one key. The gateway's limits on escrow updates bound them.
+	var escrowUpdates []mutation.Event
 	for committed := &c.current; ; {
 		key, record, hasRecord, err := c.rows.Next()
 		if err := cmp.Or(err, c.reportProgress()); err != nil {
@@ -58,28 +61,58 @@ func (c *commitChanges) sortEvents() error {
 		var event mutation.Event
 		isEvent := hasRecord && changeFlags(record[0]) == isOldRow
 		if isEvent {
-			event, isEvent = mutation.ParseEvent(storepb.Change{Key: key, Value: record[1:]})
+			if event, isEvent = mutation.ParseEvent(storepb.Change{Key: key, Value: record[1:]}); !isEvent {
+				continue
+			}
 		}
-		if pending.Kind != 0 {
-			isLast := !isEvent || !bytes.Equal(event.Key, pending.Key)
-			if isLast && pending.Kind == mutation.EventEscrowUpdate && committed.flags.hasAll(isLive) && bytes.Equal(committed.key, pending.Key) {
-				pending.Value = append(pending.Value[:0], committed.value...)
+		if len(escrowUpdates) > 0 {
+			var result []byte
+			isSameKey := bytes.Equal(event.Key, escrowUpdates[0].Key)
+			if isSameKey && event.Kind == mutation.EventEscrowResult {
+				result = event.Value
+			} else if !isSameKey && committed.flags.hasAll(isLive) && bytes.Equal(committed.key, escrowUpdates[0].Key) {
+				result = committed.value
 			}
-			if err := c.addEventStep(pending); err != nil {
-				return err
+			if !isSameKey || event.Kind != mutation.EventEscrowUpdate {
+				err, escrowUpdates = c.addEscrowSteps(escrowUpdates, escrow.ParseRow(result), isSameKey && hasSchemaChanges), nil
 			}
-			pending.Kind = 0
 		}
 		switch {
-		case !hasRecord:
-			return nil
-		case isEvent:
-			event.Key, event.Value = append(pending.Key[:0], event.Key...), append(pending.Value[:0], event.Value...)
-			pending = event
-		case changeFlags(record[0]) != isOldRow:
+		case !hasRecord || err != nil:
+			return err
+		case !isEvent:
 			committed.flags, committed.key, committed.value = changeFlags(record[0]), append(committed.key[:0], key...), append(committed.value[:0], record[1:]...)
+		case event.Kind == mutation.EventEscrowUpdate:
+			event.Key, event.Value = bytes.Clone(event.Key), bytes.Clone(event.Value)
+			escrowUpdates = append(escrowUpdates, event)
+		case event.Kind != mutation.EventEscrowResult:
+			if err := c.addEventStep(event); err != nil {
+				return err
+			}
 		}
 	}
+}
+
+// addEscrowSteps turns the escrow updates of a row into ordinary ones. result is the row after the last, or empty if that is unknown.
+func (c *commitChanges) addEscrowSteps(events []mutation.Event, result escrow.Row, mayLackDroppedColumns bool) error {
+	var lastTotal *escrow.Update
+	for _, event := range slices.Backward(events) {
+		input := varint.NewReader(event.Value)
+		total, err := escrow.Decode(input.ReadBytes())
+		if err != nil {
+			return err
+		}
+		row := escrow.ParseRow(input.GetRest())
+		if lastTotal == nil && mayLackDroppedColumns {
+			result = result.FillNulls(row)
+		}
+		lastTotal = cmp.Or(lastTotal, total)
+		event.Kind, event.Value = mutation.EventUpdate, row.Rebase(total, result, lastTotal).Encode()
+		if err := c.addEventStep(event); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *commitChanges) addEventStep(event mutation.Event) error {
@@ -125,7 +158,7 @@ func (d *decoder) sendEvents() error {
 			continue
 		case event.Kind == mutation.EventInsert:
 			err = d.sendChange(r, rowChange{flags: isLive, key: event.Key, value: event.Value}, isLive)
-		case event.Kind == mutation.EventUpdate, event.Kind == mutation.EventEscrowUpdate:
+		case event.Kind == mutation.EventUpdate:
 			err = d.sendChange(r, rowChange{flags: isUpdate, key: event.Key, value: event.Value, oldKey: oldRow.Key, oldValue: oldRow.Value}, isUpdate)
 		case event.Kind == mutation.EventDelete:
 			err = d.sendChange(r, rowChange{flags: wasLive, key: event.Key, oldValue: event.Value}, wasLive)

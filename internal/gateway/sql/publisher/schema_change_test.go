@@ -238,15 +238,37 @@ func TestEscrowUpdateArrivesWithCommittedValue(t *testing.T) {
 	t.Parallel()
 	started := sqltest.StartCluster(t)
 	first, second := sqltest.Connect(t, started.DSNs[0]), sqltest.Connect(t, started.DSNs[1])
-	first.MustRun(`CREATE TABLE products (id int PRIMARY KEY, stock bigint NOT NULL); ALTER TABLE products ALTER stock SET (escrow = true);
-		INSERT INTO products VALUES (1, 100); CREATE PUBLICATION shop FOR TABLE products`)
+	first.MustRun(`CREATE TABLE products (id int PRIMARY KEY, stock bigint NOT NULL, revenue numeric(9, 2) NOT NULL, name text);
+		ALTER TABLE products ALTER stock SET (escrow = true), ALTER revenue SET (escrow = true); CREATE PUBLICATION shop`)
 	first.MustRun("SELECT pg_create_logical_replication_slot('main', 'pgoutput')")
-	first.MustRun("BEGIN; UPDATE products SET stock = stock - 1 WHERE id = 1")
-	second.MustRun("BEGIN; UPDATE products SET stock = stock - 10 WHERE id = 1")
-	second.Expect("COMMIT", "COMMIT")
-	first.MustRun("ALTER PUBLICATION shop DROP TABLE products; COMMIT")
-	const update = "update public.products d id/1 stock/0[] [t:1 t:%d]"
-	require.Equal(t, []string{fmt.Sprintf(update, 90), "commit", fmt.Sprintf(update, 89), "commit"}, readChanges(t, first, "shop"))
+	const sell = "UPDATE products SET stock = stock - 2, revenue = revenue + 0.5 WHERE id = 1; "
+	const rename, unpublish = "UPDATE products SET name = 'new', stock = 7; ", "ALTER PUBLICATION shop DROP TABLE products; "
+	for statements, expectedValues := range map[string]string{
+		unpublish: "",
+		unpublish + "ALTER TABLE products DROP name; UPDATE products SET stock = 7; ALTER TABLE products ADD name text": "",
+		unpublish + rename:           "",
+		rename + sell:                "7 t:3.00 t:new,5 t:3.50 t:new",
+		sell + sell:                  "87 t:3.50 t:old,85 t:4.00 t:old",
+		sell + rename:                "87 t:3.50 t:old,7 t:3.50 t:new",
+		"UPDATE products SET id = 2": "key",
+		"SAVEPOINT s; " + sell + rename + "ROLLBACK TO s; " + sell: "87 t:3.50 t:old",
+	} {
+		first.MustRun("DELETE FROM products; INSERT INTO products VALUES (1, 100, 0, 'old'); ALTER PUBLICATION shop SET TABLE products")
+		readChanges(t, first, "shop")
+		first.MustRun("BEGIN; UPDATE products SET stock = stock - 1 WHERE id = 1")
+		second.MustRun("UPDATE products SET stock = stock - 10, revenue = revenue + 3 WHERE id = 1")
+		first.MustRun(statements + "; COMMIT")
+		const update = "update public.products d id/1 stock/0 revenue/0 name/0"
+		expected := []string{update + "[] [t:1 t:90 t:3.00 t:old]", "commit", update + "[] [t:1 t:89 t:3.00 t:old]"}
+		if expectedValues == "key" {
+			expected = append(expected, update+"[t:1 n: n: n:] [t:2 t:89 t:3.00 t:old]")
+		} else if expectedValues != "" {
+			for values := range strings.SplitSeq(expectedValues, ",") {
+				expected = append(expected, update+"[] [t:1 t:"+values+"]")
+			}
+		}
+		require.Equal(t, append(expected, "commit"), readChanges(t, first, "shop"), statements)
+	}
 }
 
 // A subscriber finds a row without a key by the label that its writer has seen.

@@ -161,7 +161,6 @@ func (p *portal) applyRows(statement *planner.Statement, compiled *compiledPlan,
 	if statement.Mutation != nil {
 		p.execution.Observer = p.transaction.ObserveRows(statement.Mutation.Table, &p.context.Environment)
 		p.execution.Events = p.transaction.GetEventSource(statement.Mutation.Table)
-		p.execution.Events.MayUseEscrow = statement.Mutation.Escrow != nil && !p.transaction.HasSchemaChanges()
 	}
 	for ; ; hasRows = true {
 		row, err := query.Next(p.getContext())

@@ -40,12 +40,15 @@ func (t *Transaction) checkPublications(table *catalog.Table) error {
 }
 
 // GetEventSource precedes a statement's writes of table.
-func (t *Transaction) GetEventSource(table *catalog.Table) mutation.EventSource {
-	definition := t.schema.GetPublishedDefinition(table)
-	if !definition.IsPublished() || !t.GetWrites().AcceptsEvents() {
-		return mutation.EventSource{}
+func (t *Transaction) GetEventSource(table *catalog.Table) (source mutation.EventSource) {
+	definition, published := t.schema.GetPublishedDefinition(table), &t.effects.written.published
+	if definition.IsPublished() && t.GetWrites().AcceptsEvents() {
+		source.IsPublished, source.DefinitionIndex = true, published.addDefinition(definition)
 	}
-	return mutation.EventSource{IsPublished: true, DefinitionIndex: t.effects.written.published.addDefinition(definition)}
+	if len(published.definitions) > 0 {
+		source.Escrow = t.GetWrites()
+	}
+	return source
 }
 
 func (w *publishedWrites) addTruncation(truncation ddl.Truncation) {
