@@ -12,7 +12,7 @@ import (
 
 // Truncation is what logical replication sends of one TRUNCATE.
 type Truncation struct {
-	// Definitions has the published tables with their new indexes, since the former ones may be in a lost group.
+	// Definitions has the tables with their new indexes, since the former ones may be in a lost group.
 	Definitions []catalog.PublishedDefinition
 	// Options is the value of a mutation.EventTruncate.
 	Options byte
@@ -28,9 +28,7 @@ func (s *statement) recordTruncation(node *pg.TruncateStmt, tables []*catalog.Ta
 		s.truncation.Options |= mutation.TruncateRestartIdentity
 	}
 	for _, table := range tables {
-		if definition := s.schema.GetPublishedDefinition(s.changes[table.ID].working); definition.IsPublished() {
-			s.truncation.Definitions = append(s.truncation.Definitions, definition)
-		}
+		s.truncation.Definitions = append(s.truncation.Definitions, s.schema.GetPublishedDefinition(s.changes[table.ID].working))
 	}
 }
 

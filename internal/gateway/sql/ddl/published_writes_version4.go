@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
+
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
@@ -38,9 +40,14 @@ func (t *Transaction) checkPublishable(change *pendingChange) error {
 			action, detail = "writing and rewriting table %q", "Publication %q omits rows or operations, so it cannot replace all rows of a subscriber."
 		}
 		if action != "" {
-			return sqlerror.NewUnsupported(fmt.Sprintf(action+" in one transaction", table.Name)).WithDetail(fmt.Sprintf(detail, object.Name)).
-				WithHint("Commit the writes and the schema change separately.")
+			return NewNetEffectError(fmt.Sprintf(action+" in one transaction", table.Name), fmt.Sprintf(detail, object.Name))
 		}
 	}
 	return nil
+}
+
+// NewNetEffectError refuses an action that logical replication can send only with events.
+func NewNetEffectError(action, detail string) error {
+	return sqlerror.Newf(pgerrcode.FeatureNotSupported, "%s is not supported until 'ordex admin upgrade' has run", action).WithDetail(detail).
+		WithHint("Run ordex admin upgrade, or commit the changes separately.")
 }

@@ -82,6 +82,8 @@ type EventSource struct {
 	DefinitionIndex uint64
 	// Escrow is nil unless the transaction has written a published table.
 	Escrow EscrowSource
+	// Summary is nil unless the transaction cannot write events.
+	Summary *Summary
 }
 
 // EscrowSource has the escrow updates of a transaction. *kv.Transaction implements it.
@@ -103,6 +105,9 @@ func (w *Writer) beginEvent(event Event) {
 
 // recordChange follows the index entries of a changed row. oldRow is nil for an insert, and newRow for a deletion.
 func (w *Writer) recordChange(table *catalog.Table, oldRow, newRow []types.Datum) {
+	if w.Events.Summary != nil {
+		w.summarizeChange(table, oldRow, newRow)
+	}
 	var total []byte
 	isEscrowUpdate := false
 	if w.Events.Escrow != nil && oldRow != nil {

@@ -98,3 +98,48 @@ func TestWritesWithSchemaChangeArriveOrAreRefusedAtVersion4(t *testing.T) {
 	s.publisher.Expect("SELECT count(*) FROM parents", "7")
 	s.waitUntilEqual("parents", "children")
 }
+
+func TestIncompleteNetEffectIsRefusedAtVersion4(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, startAtVersion4(t).DSNs[0])
+	client.MustRun(`CREATE TABLE items (id int PRIMARY KEY, amount int, note text); CREATE TABLE spare (id int PRIMARY KEY); CREATE PUBLICATION shop FOR TABLE items`)
+	const update, unpublish = "UPDATE items SET amount = amount + 1; ", "ALTER PUBLICATION shop DROP TABLE items; "
+	const republish, insert = "ALTER PUBLICATION shop ADD TABLE items; ", "INSERT INTO items VALUES (2, 2); "
+	client.MustRun("INSERT INTO items VALUES (1, 1)")
+	client.MustRun(update + unpublish)
+	client.MustRun("SELECT pg_create_logical_replication_slot('main', 'pgoutput')")
+	const allOperations = "insert, update, delete, truncate"
+	for _, test := range []struct {
+		operations, statements string
+		isRefused              bool
+	}{
+		{allOperations, update + unpublish, true},
+		{allOperations, "TRUNCATE items; " + unpublish, true},
+		{allOperations, unpublish + "DELETE FROM items; " + republish, true},
+		{allOperations, unpublish + "TRUNCATE items; " + republish, true},
+		{allOperations, update + "ALTER PUBLICATION shop SET (publish = 'insert')", true},
+		{allOperations, update + "ALTER PUBLICATION shop SET TABLE items WHERE (id > 1)", true},
+		{allOperations, update + "ALTER PUBLICATION shop SET TABLE items (id, note)", true},
+		{allOperations, update + "ALTER TABLE items DROP amount", true},
+		{allOperations, update + "DROP TABLE items", true},
+		{allOperations, update + "DROP TABLE spare; ALTER TABLE items RENAME TO spare", true},
+		{"insert", insert + "DELETE FROM items WHERE id = 2", true},
+		{"insert", insert + update, true},
+		{"insert, update, delete", update + "TRUNCATE items", true},
+		{"insert, update", update + "DELETE FROM items", true},
+		{"insert, update", "UPDATE items SET id = 3", true},
+
+		{allOperations, insert + update + "DELETE FROM items WHERE id = 2; UPDATE items SET id = 3; TRUNCATE items", false},
+		{allOperations, "UPDATE items SET amount = 0 WHERE false; " + unpublish + update, false},
+		{allOperations, "SAVEPOINT s; " + update + "ROLLBACK TO s; " + unpublish, false},
+		{allOperations, update + "ALTER PUBLICATION shop SET (publish = 'update')", false},
+		{allOperations, "INSERT INTO spare VALUES (1); " + update + "ALTER PUBLICATION shop ADD TABLE spare", false},
+		{allOperations, "ALTER TABLE items ADD total int; UPDATE items SET total = amount; ALTER TABLE items DROP amount; ALTER TABLE items RENAME TO goods", false},
+		{"insert", update + insert + "DELETE FROM items WHERE id = 1", false},
+	} {
+		client.MustRun(`DROP TABLE IF EXISTS items, goods, spare; CREATE TABLE items (id int PRIMARY KEY, amount int, note text); CREATE TABLE spare (id int PRIMARY KEY);
+			INSERT INTO items VALUES (1, 1);` + republish + "ALTER PUBLICATION shop SET (publish = '" + test.operations + "')")
+		client.MustRun("BEGIN; " + test.statements)
+		require.Equal(t, map[bool]string{false: "COMMIT", true: "ERROR 0A000"}[test.isRefused], client.Run("COMMIT"), test.statements)
+	}
+}

@@ -18,6 +18,8 @@ type publishedWrites struct {
 	// definitions has each published table as the statements have found it.
 	definitions []catalog.PublishedDefinition
 	truncations []mutation.Event
+	// summaries replace both if the transaction cannot write events.
+	summaries []*mutation.Summary
 }
 
 func (w *publishedWrites) addDefinition(definition catalog.PublishedDefinition) (index uint64) {
@@ -42,7 +44,9 @@ func (t *Transaction) checkPublications(table *catalog.Table) error {
 // GetEventSource precedes a statement's writes of table.
 func (t *Transaction) GetEventSource(table *catalog.Table) (source mutation.EventSource) {
 	definition, published := t.schema.GetPublishedDefinition(table), &t.effects.written.published
-	if definition.IsPublished() && t.GetWrites().AcceptsEvents() {
+	if !t.GetWrites().AcceptsEvents() {
+		source.Summary = t.addSummary(definition)
+	} else if definition.IsPublished() {
 		source.IsPublished, source.DefinitionIndex = true, published.addDefinition(definition)
 	}
 	if len(published.definitions) > 0 {
@@ -51,13 +55,24 @@ func (t *Transaction) GetEventSource(table *catalog.Table) (source mutation.Even
 	return source
 }
 
-func (w *publishedWrites) addTruncation(truncation ddl.Truncation) {
-	number := mutation.NewEventNumber()
+// addTruncation follows a successful TRUNCATE.
+func (t *Transaction) addTruncation(ctx context.Context, truncation ddl.Truncation) error {
+	number, published := mutation.NewEventNumber(), &t.effects.written.published
 	for _, definition := range truncation.Definitions {
-		w.truncations = append(w.truncations, mutation.Event{
-			Number: number, Kind: mutation.EventTruncate, DefinitionIndex: w.addDefinition(definition), Value: []byte{truncation.Options},
-		})
+		if !t.GetWrites().AcceptsEvents() {
+			if summary := t.addSummary(definition); summary != nil {
+				summary.Operations = []catalog.Operation{catalog.PublishTruncate}
+			}
+		} else if definition.IsPublished() {
+			published.truncations = append(published.truncations, mutation.Event{
+				Number: number, Kind: mutation.EventTruncate, DefinitionIndex: published.addDefinition(definition), Value: []byte{truncation.Options},
+			})
+		}
 	}
+	if len(published.truncations) == 0 {
+		return nil
+	}
+	return t.schemaChanges.StageIndexes(ctx)
 }
 
 // writeTableEvents precedes the commit of schema changes, whose catalog may not describe the transaction's earlier writes.

@@ -58,9 +58,8 @@ func (t *Transaction) ChangeSchema(ctx context.Context, node *pg.Node, evaluatio
 	if err == nil {
 		t.effects.foreignKeys.FollowSchemaChange(t.schema, node.GetRenameStmt().GetNewname(), t.schemaChanges.IsForeignKeyNew)
 	}
-	if truncation := t.schemaChanges.GetTruncation(); err == nil && node.GetTruncateStmt() != nil && len(truncation.Definitions) > 0 {
-		t.effects.written.published.addTruncation(truncation)
-		err = t.schemaChanges.StageIndexes(ctx)
+	if err == nil && node.GetTruncateStmt() != nil {
+		err = t.addTruncation(ctx, t.schemaChanges.GetTruncation())
 	}
 	if errors.Is(err, ddl.ErrChangedDuringLockWait) {
 		// A retry without the locks could meet another change.

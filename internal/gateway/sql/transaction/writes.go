@@ -192,6 +192,9 @@ func (t *Transaction) CommitChanges(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := t.checkNetEffects(ctx); err != nil {
+		return err
+	}
 	if t.schemaChanges != nil {
 		if err := t.schemaChanges.PrepareCommit(ctx); err != nil {
 			return err
