@@ -15,6 +15,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/meta/state"
 )
 
 const (
@@ -54,6 +55,16 @@ func (l *leader) confirmPresent(ctx context.Context, readTime int64) (commitcloc
 		return present, metapb.ErrRetry
 	}
 	return present, nil
+}
+
+// logIdleTime runs twice per state.IdleEntryInterval. Its entry commits nothing, so it adds no sample to the history.
+func (l *leader) logIdleTime(ctx context.Context, _ time.Time) error {
+	isHistoryUsed := l.config.HistoryRetention > 0 || l.machine.GetOldestCursor() != math.MaxUint64
+	idleDuration := time.Duration(l.readWallTime()-l.machine.GetLastEntryTime()) * time.Microsecond
+	if !isHistoryUsed || l.machine.GetClusterVersion() < version.Correctness || idleDuration.Abs() < state.IdleEntryInterval/2 {
+		return nil
+	}
+	return l.propose(ctx, metapb.MethodCollectGarbage, &metapb.CollectGarbageCommand{MaxRecordCount: 1}, nil)
 }
 
 func (l *leader) readChangeInterval(ctx context.Context, request *metapb.ChangeIntervalRequest) (*metapb.ChangeIntervalReply, error) {

@@ -13,6 +13,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/meta/lockqueue"
 	"ordex.invalid/ordex.git/internal/meta/ranges"
+	"ordex.invalid/ordex.git/internal/meta/state"
 )
 
 // leader is the state of one period of leadership.
@@ -100,6 +101,7 @@ func (s *server) runLeaderTasks(ctx context.Context, isFirstLeader bool) {
 	})
 	tasks.Go(func() { repeatTask(ctx, "releasing advisory locks", metapb.HeartbeatInterval, l.removeAbandonedOwners) })
 	tasks.Go(func() { repeatTask(ctx, "starting the change log", metapb.HeartbeatInterval/4, l.confirmCapture) })
+	tasks.Go(func() { repeatTask(ctx, "logging the time", state.IdleEntryInterval/2, l.logIdleTime) })
 	tasks.Go(func() { repeatTask(ctx, "truncating the change log", truncationInterval, l.truncateChangeLog) })
 	tasks.Go(func() {
 		defer slotLagGauge.Reset()

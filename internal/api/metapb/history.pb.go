@@ -339,8 +339,10 @@ type History struct {
 	ProposedSamples []*ClockSample `protobuf:"bytes,4,rep,name=proposed_samples,json=proposedSamples,proto3" json:"proposed_samples,omitempty"`
 	// An erasure has ended the reads of times before erased_timestamp.
 	ErasedTimestamp uint64 `protobuf:"varint,5,opt,name=erased_timestamp,json=erasedTimestamp,proto3" json:"erased_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// last_entry_time is the wall time of the last log entry, whether or not it has committed anything.
+	LastEntryTime int64 `protobuf:"varint,6,opt,name=last_entry_time,json=lastEntryTime,proto3" json:"last_entry_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *History) Reset() {
@@ -404,6 +406,13 @@ func (x *History) GetProposedSamples() []*ClockSample {
 func (x *History) GetErasedTimestamp() uint64 {
 	if x != nil {
 		return x.ErasedTimestamp
+	}
+	return 0
+}
+
+func (x *History) GetLastEntryTime() int64 {
+	if x != nil {
+		return x.LastEntryTime
 	}
 	return 0
 }
@@ -568,13 +577,14 @@ const file_internal_api_metapb_history_proto_rawDesc = "" +
 	"\bsettings\x18\x04 \x01(\v2\x1c.ordex.meta.DatabaseSettingsR\bsettings\"q\n" +
 	"\x0fCatalogRevision\x12+\n" +
 	"\x04edit\x18\x01 \x01(\v2\x17.ordex.meta.CatalogEditR\x04edit\x121\n" +
-	"\ainverse\x18\x02 \x01(\v2\x17.ordex.meta.CatalogEditR\ainverse\"\x8c\x02\n" +
+	"\ainverse\x18\x02 \x01(\v2\x17.ordex.meta.CatalogEditR\ainverse\"\xb4\x02\n" +
 	"\aHistory\x12)\n" +
 	"\x10oldest_timestamp\x18\x01 \x01(\x04R\x0foldestTimestamp\x12,\n" +
 	"\x05clock\x18\x02 \x03(\v2\x16.ordex.meta.ClockChunkR\x05clock\x129\n" +
 	"\trevisions\x18\x03 \x03(\v2\x1b.ordex.meta.CatalogRevisionR\trevisions\x12B\n" +
 	"\x10proposed_samples\x18\x04 \x03(\v2\x17.ordex.meta.ClockSampleR\x0fproposedSamples\x12)\n" +
-	"\x10erased_timestamp\x18\x05 \x01(\x04R\x0ferasedTimestamp\"x\n" +
+	"\x10erased_timestamp\x18\x05 \x01(\x04R\x0ferasedTimestamp\x12&\n" +
+	"\x0flast_entry_time\x18\x06 \x01(\x03R\rlastEntryTime\"x\n" +
 	"\x10PastStateRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x122\n" +

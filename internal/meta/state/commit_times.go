@@ -24,6 +24,10 @@ const (
 	maxSampledRequestBytes = 1 << 20
 )
 
+// IdleEntryInterval is the longest time without a log entry while the history is in use. The next leader thus learns which
+// times its predecessor's clock has passed.
+const IdleEntryInterval = time.Second
+
 // commitTimer is what a member has measured as the leader. It is not replicated.
 type commitTimer struct {
 	readWallClock func() time.Time
@@ -78,10 +82,14 @@ func (t *commitTimer) measure(timestamps []uint64, proposed []commitclock.Sample
 }
 
 // beginTerm forgets the previous reading, since a step back while another member was leading has dated no commit.
-func (t *commitTimer) beginTerm() {
+// It notes a step if the clock is behind lastEntryTime, which the previous leader's clock may have passed by IdleEntryInterval.
+func (t *commitTimer) beginTerm(lastEntryTime int64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.lastEndTime, t.stepTimes = time.Time{}, nil
+	if wallTime := t.readWallClock().UnixMicro(); lastEntryTime-wallTime > commitclock.MaxIgnoredStep.Microseconds() {
+		t.stepTimes = []int64{lastEntryTime + IdleEntryInterval.Microseconds(), wallTime}
+	}
 }
 
 // SetWallClock must precede the first call of Apply. The default is time.Now.
@@ -191,4 +199,11 @@ func (m *Machine) IsClockSampleDue() bool {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	return hasStep || m.getClockLocked(present.Timestamp).IsSampleDue(present.Time)
+}
+
+// GetLastEntryTime returns the wall time of the last entry, or 0 below cluster version 5.
+func (m *Machine) GetLastEntryTime() int64 {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.state.history.lastEntryTime
 }

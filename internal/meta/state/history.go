@@ -23,6 +23,8 @@ type history struct {
 	clock           commitclock.Clock
 	// proposedSamples continue clock. They are those of the entries whose measured samples have not been applied.
 	proposedSamples []commitclock.Sample
+	// lastEntryTime is the wall time of the last entry, from cluster version 5 on.
+	lastEntryTime int64
 	// revisions ascend, and are immutable.
 	revisions     []*metapb.CatalogRevision
 	revisionBytes int
@@ -30,6 +32,7 @@ type history struct {
 
 func decodeHistory(encoded *metapb.History) history {
 	h := history{oldestTimestamp: encoded.GetOldestTimestamp(), erasedTimestamp: encoded.GetErasedTimestamp(), clock: commitclock.New(encoded.GetClock())}
+	h.lastEntryTime = encoded.GetLastEntryTime()
 	for _, sample := range encoded.GetProposedSamples() {
 		h.proposedSamples = append(h.proposedSamples, commitclock.Sample{Time: sample.Time, Timestamp: sample.Timestamp})
 	}
@@ -41,6 +44,7 @@ func decodeHistory(encoded *metapb.History) history {
 
 func (h *history) encode() *metapb.History {
 	encoded := &metapb.History{OldestTimestamp: h.oldestTimestamp, ErasedTimestamp: h.erasedTimestamp, Clock: h.clock.ListChunks(), Revisions: slices.Clone(h.revisions)}
+	encoded.LastEntryTime = h.lastEntryTime
 	for _, sample := range h.proposedSamples {
 		encoded.ProposedSamples = append(encoded.ProposedSamples, &metapb.ClockSample{Time: sample.Time, Timestamp: sample.Timestamp})
 	}

@@ -180,7 +180,7 @@ func (m *Machine) Apply(entries []replication.Entry) error {
 			}
 		}
 		if entry.Position.Term != m.state.applied.Term {
-			m.timer.beginTerm()
+			m.timer.beginTerm(m.state.history.lastEntryTime)
 		}
 		m.state.applied = entry.Position
 		if invariant.IsShared() {
@@ -210,6 +210,7 @@ func (s *state) applyEntry(entry *replication.Entry) error {
 		var measured []commitclock.Sample
 		data, measured = cutSamples(data)
 		s.history.proposedSamples = addMeasuredSamples(&s.history.clock, s.history.proposedSamples, measured)
+		s.history.lastEntryTime = sample.Time
 	}
 	if len(data) < 2 || data[0] != commandFormatVersion && !isTimed || commands[transport.Method(data[1])] == nil {
 		return fmt.Errorf("meta log entry %s has unsupported header %x; it was written by a newer version", entry.Position, data[:min(2, len(data))])

@@ -141,6 +141,33 @@ func TestAnsweredTimeSurvivesAStepBetweenTwoLeaders(t *testing.T) {
 	})
 }
 
+func TestIdleTimeThatTwoLeadersPassedIsRefused(t *testing.T) {
+	for _, step := range []time.Duration{0, 8 * time.Second} {
+		t.Run(step.String(), func(t *testing.T) {
+			runHistoryTest(t, []string{"--history-retention=1h"}, func(s *shop) {
+				time.Sleep(20 * time.Second)
+				readTime := time.Now()
+				for _, member := range s.metas {
+					member.crash(100)
+				}
+				s.clockOffset.Store(int64(-step))
+				for _, member := range s.metas {
+					member.restart()
+				}
+				s.incrementEverySecond(12)
+				s.execute("%s", formatReadTime(readTime.Add(-step-2*time.Second)))
+				s.requireBalances(0, 0, 0)
+				s.execute("%s", formatReadTime(readTime))
+				if step == 0 {
+					s.requireBalances(0, 0, 0)
+				} else {
+					s.requireSnapshotTooOld()
+				}
+			})
+		})
+	}
+}
+
 func TestListedTimeBeforeThatOfItsBaseIsRestorable(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		a := startArchiveCluster(t, t.TempDir(), 1)

@@ -1,8 +1,8 @@
 """docs/backup.md: a time that the clock has passed twice is refused.
 
-The cluster is idle for 12 s, and a time is noted. Meta restarts with a clock that is 8 s behind, and all rows are deleted.
-Expected: a read at the noted time has the 10 rows, or gets 72000.
-Actual: it has none, since no sample of the clock covers the idle period.
+The cluster is idle, and a time is noted. Meta's leader is killed, its successor's clock is 0.3 s behind, and a row is inserted at once.
+Expected: a read at the noted time lacks the row, or gets 72000.
+Actual: it has the row, if the successor's clock is not behind the last log entry, which can be a second old.
 --control omits the step. The script depends on timing, and needs cc.
 """
 from harness import *
@@ -15,19 +15,22 @@ CLOCK_SOURCE = r"""
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
-#define OFFSET_SECONDS ((volatile long *)0x200000000000)
+#define OFFSET_NANOSECONDS ((volatile long *)0x200000000000)
 
 int __vdso_clock_gettime(long clock, struct timespec *time) {
     long result;
     __asm__ volatile("syscall" : "=a"(result) : "a"(SYS_clock_gettime), "D"(clock), "S"(time) : "rcx", "r11", "memory");
-    if (clock == CLOCK_REALTIME) time->tv_sec += *OFFSET_SECONDS;
+    if (clock == CLOCK_REALTIME) {
+        long nanoseconds = time->tv_sec * 1000000000 + time->tv_nsec + *OFFSET_NANOSECONDS;
+        time->tv_sec = nanoseconds / 1000000000, time->tv_nsec = nanoseconds % 1000000000;
+    }
     return result;
 }
 
 __attribute__((constructor)) static void replace_vdso(int count, char **arguments, char **environment) {
     int offset_file = open(DIRECTORY "/offset", O_RDONLY | O_CLOEXEC), library_file = open(DIRECTORY "/clock.so", O_RDONLY | O_CLOEXEC);
     void *image = mmap(0, lseek(library_file, 0, SEEK_END), PROT_READ | PROT_EXEC, MAP_PRIVATE, library_file, 0);
-    if (image == MAP_FAILED || mmap((void *)OFFSET_SECONDS, 8, PROT_READ, MAP_SHARED | MAP_FIXED_NOREPLACE, offset_file, 0) == MAP_FAILED) _exit(2);
+    if (image == MAP_FAILED || mmap((void *)OFFSET_NANOSECONDS, 8, PROT_READ, MAP_SHARED | MAP_FIXED_NOREPLACE, offset_file, 0) == MAP_FAILED) _exit(2);
     while (*environment++) {}
     for (Elf64_auxv_t *entry = (Elf64_auxv_t *)environment; entry->a_type != AT_NULL; entry++)
         if (entry->a_type == AT_SYSINFO_EHDR) entry->a_un.a_val = (unsigned long)image;
@@ -50,22 +53,25 @@ class SteppedClockCluster(Cluster):
 
     def set_clock_offset(self, offset_seconds):
         with open(self.directory / "offset", "r+b") as file:
-            file.write(struct.pack("q", offset_seconds))
+            file.write(struct.pack("q", int(offset_seconds * 1e9)))
 
 
 with SteppedClockCluster(gateway_count=1, flags=["--meta-flag=--history-retention=1h"]) as cluster:
-    connection = cluster.connect()
-    connection.execute("CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders SELECT generate_series(1, 10)")
-    time.sleep(12)
-    noted_time, = connection.execute("SELECT now()::text").fetchone()
-    for name in cluster.get_names("meta"):
-        cluster.kill(name)
-    cluster.set_clock_offset(0 if IS_CONTROL else -8)
-    for name in cluster.get_names("meta"):
-        cluster.restart(name)
-    wait_until(lambda: get_outcome(connection, "DELETE FROM orders").startswith("DELETE"), 30, "the deletion")
-    time.sleep(10)
-    outcome = get_outcome(connection, f"SET ordex.read_time = '{noted_time}'")
-    if outcome == "SET":
-        outcome = get_outcome(connection, "SELECT count(*) FROM orders")
-finish(outcome in ([(10,)], "ERROR 72000"), f"the read gave {outcome}, expected 10 rows or 72000")
+    writer, reader = cluster.connect(), cluster.connect()
+    writer.execute("CREATE TABLE orders (id int PRIMARY KEY)")
+    for row_count in range(12):
+        time.sleep(2 + row_count / 12)
+        address = next(member["address"] for member in cluster.get_status()["meta_members"] if member["state"] == "leader")
+        leader = next(name for name in cluster.get_names("meta") if cluster.processes[name]["address"] == address)
+        noted_time, = writer.execute("SELECT now()::text").fetchone()
+        cluster.kill(leader)
+        cluster.set_clock_offset(0 if IS_CONTROL else -0.3 * (row_count + 1))
+        writer.execute(f"INSERT INTO orders VALUES ({row_count})")
+        cluster.restart(leader)
+        time.sleep(0.5)
+        outcome = get_outcome(reader, f"SET ordex.read_time = '{noted_time}'")
+        if outcome == "SET":
+            outcome = get_outcome(reader, "SELECT count(*) FROM orders")
+        if outcome not in ([(row_count,)], "ERROR 72000"):
+            break
+finish(outcome in ([(row_count,)], "ERROR 72000"), f"the read gave {outcome}, expected {row_count} rows or 72000")
