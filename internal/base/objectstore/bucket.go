@@ -103,8 +103,8 @@ func (b *bucket) openKey(ctx context.Context, key string) (io.ReadSeekCloser, in
 	return reader.newFile(info.Size), info.Size, nil
 }
 
-// openToRead takes the size and the content from one response, so that they belong to one version.
-func (b *bucket) openToRead(ctx context.Context, name string) (io.ReadSeekCloser, int64, error) {
+// OpenToRead takes the size and the content from one response, so that they belong to one version.
+func (b *bucket) OpenToRead(ctx context.Context, name string) (io.ReadSeekCloser, int64, error) {
 	reader := &objectReader{ctx: ctx, bucket: b, key: b.getKey(name)}
 	var info minio.ObjectInfo
 	err := b.runRequest(ctx, reader.key, func() (err error) {

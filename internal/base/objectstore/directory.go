@@ -24,7 +24,7 @@ func (d directory) Open(_ context.Context, name string) (io.ReadSeekCloser, int6
 	return openLocalFile(d.getPath(name))
 }
 
-func (d directory) openToRead(ctx context.Context, name string) (io.ReadSeekCloser, int64, error) {
+func (d directory) OpenToRead(ctx context.Context, name string) (io.ReadSeekCloser, int64, error) {
 	return d.Open(ctx, name)
 }
 

@@ -15,8 +15,8 @@ import (
 type Location interface {
 	// Open returns a file and its size.
 	Open(ctx context.Context, name string) (file io.ReadSeekCloser, sizeBytes int64, err error)
-	// openToRead is Open for a file that is read at once, and that may be replaced at any time.
-	openToRead(ctx context.Context, name string) (file io.ReadSeekCloser, sizeBytes int64, err error)
+	// OpenToRead is Open for a file that is read at once, and that may be replaced at any time.
+	OpenToRead(ctx context.Context, name string) (file io.ReadSeekCloser, sizeBytes int64, err error)
 	// Write creates or replaces a file, atomically and durably.
 	Write(ctx context.Context, name string, content []byte) error
 	// Create is Write, but fails with fs.ErrExist if the file exists, even if a lost attempt of this call has created it.
@@ -54,7 +54,7 @@ func OpenFile(ctx context.Context, address string) (file io.ReadSeekCloser, size
 
 // Read returns the content of a file, in the memory of buffer if it fits.
 func Read(ctx context.Context, location Location, name string, buffer []byte) ([]byte, error) {
-	file, sizeBytes, err := location.openToRead(ctx, name)
+	file, sizeBytes, err := location.OpenToRead(ctx, name)
 	if err != nil {
 		return nil, err
 	}

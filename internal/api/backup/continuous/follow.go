@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"ordex.invalid/ordex.git/internal/api/backup"
 	"ordex.invalid/ordex.git/internal/api/commitclock"
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
@@ -73,20 +74,43 @@ func (a *Archive) EndChain(ctx context.Context, standby *Standby, logNumber uint
 	if err != nil {
 		return false, err
 	}
-	// A live primary adds a file each second, so an attempt takes only two requests. The read stops at the file of any promotion.
-	for progress := last.Progress; standby.follows(progress); progress = last.Progress {
-		progress.ClockRuns = progress.getCurrentRuns()
-		progress.LogNumber++
-		progress.ChainStart, progress.ClockLogNumber, progress.StreamId = progress.LogNumber, progress.LogNumber, standby.StreamId
-		if _, err := a.NewLogWriter(ctx, &LogFile{Progress: progress, Interval: &metapb.ChangeInterval{}}).Commit(ctx); err != nil {
-			return false, err
-		}
-		if last, err = a.ReadLog(ctx, progress.LogNumber); err != nil {
+	// A live primary adds a file each second, and may do so between any read and the next request. So later rounds try several numbers without a read.
+	for round := 0; standby.follows(last.Progress); round++ {
+		if last, err = a.createEndFile(ctx, standby, last.Progress, 1+round/4); err != nil {
 			return false, err
 		}
 	}
 	next, err := a.ReadLog(ctx, logNumber+1)
 	return next.GetProgress().GetStreamId() == standby.StreamId, err
+}
+
+// createEndFile tries up to attemptCount numbers after the file of progress, and returns the last file that it has reached.
+func (a *Archive) createEndFile(ctx context.Context, standby *Standby, progress *Progress, attemptCount int) (*LogFile, error) {
+	progress.ClockRuns, progress.StreamId = progress.getCurrentRuns(), standby.StreamId
+	end := &LogFile{Progress: progress, Interval: &metapb.ChangeInterval{}}
+	for attempt := range attemptCount {
+		progress.LogNumber++
+		progress.ChainStart, progress.ClockLogNumber = progress.LogNumber, progress.LogNumber
+		name := getShardedName(logDirectory, progress.LogNumber)
+		if isCreated, err := a.writeFile(ctx, a.files.Create, name, end); err != nil {
+			return nil, err
+		} else if !isCreated {
+			continue
+		}
+		if attempt > 0 {
+			// The skipped files may be those of a promotion, whose log this one must not end.
+			previous, err := a.ReadLog(ctx, progress.LogNumber-1)
+			if err != nil {
+				return nil, err
+			}
+			if !standby.follows(previous.Progress) {
+				return previous, backup.ConvertFileError(a.files.RemoveAll(ctx, name), a.GetLocation(name))
+			}
+		}
+		_, err := a.writeFile(ctx, a.files.Write, headName, progress)
+		return end, err
+	}
+	return a.ReadLog(ctx, progress.LogNumber)
 }
 
 // follows reports whether progress is in the chain of the standby.

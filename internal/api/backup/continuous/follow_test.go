@@ -2,6 +2,7 @@ package continuous
 
 import (
 	"context"
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,7 +12,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/objectstore"
 )
 
-// observedLocation calls onRequest after each listing.
+// observedLocation calls onRequest after each listing and each read.
 type observedLocation struct {
 	objectstore.Location
 	onRequest func()
@@ -20,6 +21,11 @@ type observedLocation struct {
 func (l observedLocation) List(ctx context.Context, directory string) ([]string, error) {
 	defer l.onRequest()
 	return l.Location.List(ctx, directory)
+}
+
+func (l observedLocation) OpenToRead(ctx context.Context, name string) (io.ReadSeekCloser, int64, error) {
+	defer l.onRequest()
+	return l.Location.OpenToRead(ctx, name)
 }
 
 func TestPromotionOvertakesALivePrimary(t *testing.T) {
@@ -32,6 +38,7 @@ func TestPromotionOvertakesALivePrimary(t *testing.T) {
 		if isCreated {
 			lastNumber++
 		}
+		require.Less(t, lastNumber, uint64(100), "the promotion does not end")
 	}
 	writeNextFile()
 	writeNextFile()
@@ -55,25 +62,36 @@ func openTestArchive(t *testing.T) *Archive {
 	return archive
 }
 
+// Another promotion, and a start of its cluster, follow each request in turn. The primary is live until then.
 func TestStalledPromotionLeavesTheFilesOfAnotherAlone(t *testing.T) {
-	ctx, archive := t.Context(), openTestArchive(t)
-	writeFile := func(number, chainStart uint64) {
-		_, err := archive.NewLogWriter(ctx, &LogFile{Progress: &Progress{LogNumber: number, StreamId: chainStart, ChainStart: chainStart}}).Commit(ctx)
-		require.NoError(t, err)
-	}
-	writeFile(1, 1)
-	listingCount := 0
-	stalled := &Archive{archive.address, observedLocation{archive.files, func() {
-		// The second listing has found the last file.
-		if listingCount++; listingCount == 2 {
-			writeFile(2, 2)
-			writeFile(3, 3)
+	for index := range 16 {
+		stalledRequest, fileCount := index/2, 1+index%2
+		ctx, archive := t.Context(), openTestArchive(t)
+		var lastNumber uint64
+		writeNextFile := func(chainStart uint64) {
+			lastNumber++
+			isCreated, err := archive.NewLogWriter(ctx, &LogFile{Progress: &Progress{LogNumber: lastNumber, StreamId: chainStart, ChainStart: chainStart}}).Commit(ctx)
+			require.NoError(t, err)
+			require.True(t, isCreated)
 		}
-	}}}
-	isReached, err := stalled.EndChain(ctx, &Standby{StreamId: 9, BaseProgress: &Progress{StreamId: 1, ChainStart: 1}}, 1)
-	require.NoError(t, err)
-	require.False(t, isReached)
-	require.True(t, isMissing(archive.CheckLogExists(ctx, 4)))
+		writeNextFile(1)
+		requestCount := 0
+		stalled := &Archive{archive.address, observedLocation{archive.files, func() {
+			if requestCount++; requestCount <= stalledRequest {
+				writeNextFile(1)
+			} else if requestCount == stalledRequest+1 {
+				for range fileCount {
+					writeNextFile(lastNumber + 1)
+				}
+			}
+		}}}
+		isReached, err := stalled.EndChain(ctx, &Standby{StreamId: 99, BaseProgress: &Progress{StreamId: 1, ChainStart: 1}}, 1)
+		require.NoError(t, err)
+		require.False(t, isReached)
+		actualNumber, err := archive.FindLastLogNumber(ctx)
+		require.NoError(t, err)
+		require.Equal(t, lastNumber, actualNumber, stalledRequest)
+	}
 }
 
 func TestLateBaseOfAFencedClusterIsIgnored(t *testing.T) {

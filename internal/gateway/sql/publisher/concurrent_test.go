@@ -1,6 +1,7 @@
 package publisher_test
 
 import (
+	"flag"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -11,6 +12,8 @@ import (
 
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 )
+
+var transactionSeed = flag.Uint64("seed", 0, "selects the transactions of TestSubscriberStandbyAndRestoreEqualSource")
 
 // commitRandomTransactions mixes writes with the changes of tables and publications that a subscriber needs no notice of.
 func commitRandomTransactions(t *testing.T, client *sqltest.Client, random *rand.Rand, commitCount int) {
@@ -56,7 +59,7 @@ func TestSubscriberStandbyAndRestoreEqualSource(t *testing.T) {
 	var tasks sync.WaitGroup
 	for seed := range uint64(3) {
 		client := sqltest.Connect(t, started.DSNs[seed%2])
-		tasks.Go(func() { commitRandomTransactions(t, client, rand.New(rand.NewPCG(seed, 0)), 30) })
+		tasks.Go(func() { commitRandomTransactions(t, client, rand.New(rand.NewPCG(seed, *transactionSeed)), 30) })
 	}
 	tasks.Wait()
 	s.publisher.MustRun("INSERT INTO by_key VALUES (100, 100, 0); INSERT INTO by_row VALUES (100, 100, 0)")
