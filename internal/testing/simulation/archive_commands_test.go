@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -267,5 +268,42 @@ func TestListOmitsDamagedBackups(t *testing.T) {
 		require.Len(a.t, listing.Warnings, 2)
 		require.Len(a.t, listing.Ranges, 1)
 		a.requireRangeEndsRestorable()
+	})
+}
+
+func TestLogFileOfADiscardedHistoryIsNotAdopted(t *testing.T) {
+	runArchiveTest(t, day, func(a *archiveTest) {
+		waitForLogFile := func() {
+			for fileCount := len(a.listFiles()); len(a.listFiles()) == fileCount; {
+				time.Sleep(10 * time.Millisecond)
+			}
+			// The slot stores the file's number.
+			time.Sleep(100 * time.Millisecond)
+		}
+		waitForLogFile()
+		copies := map[*node]*vfs.MemFS{}
+		for _, server := range a.servers {
+			copies[server] = server.disk.copyFiles(allData)
+		}
+		a.insertRow()
+		waitForLogFile()
+		for _, stopped := range a.nodes {
+			stopped.crash(0)
+		}
+		for server, files := range copies {
+			server.disk.replaceFiles(files)
+		}
+		for _, stopped := range a.nodes {
+			stopped.restart()
+		}
+		a.admin.Close()
+		a.admin = a.openAdmin()
+		a.waitUntil(progress, a.checkHealth)
+		expected := a.change("UPDATE t SET n = n + 1")
+		_, err := a.send(a.getStartSQL())
+		require.ErrorContains(a.t, err, "has commits that the cluster lacks")
+		a.stopArchiving()
+		a.query(a.getStartSQL())
+		a.requireLatestState(expected)
 	})
 }

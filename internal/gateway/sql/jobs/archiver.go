@@ -18,6 +18,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/backup"
 	"ordex.invalid/ordex.git/internal/api/backup/continuous"
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
+	"ordex.invalid/ordex.git/internal/api/commitclock"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/version"
@@ -206,7 +207,29 @@ func (a *archiver) writeLogFile(ctx context.Context) (*continuous.LogFile, error
 	if err == nil && existing.Progress.StreamId != progress.StreamId {
 		err = a.newTakeoverError()
 	}
+	if err == nil {
+		err = a.checkOwnHistory(ctx, existing)
+	}
 	return existing, err
+}
+
+// checkOwnHistory fails unless the cluster had the last commit of file when that was written. After a return of all its disks to
+// an earlier state, it assigns those timestamps again, and later.
+func (a *archiver) checkOwnHistory(ctx context.Context, file *continuous.LogFile) error {
+	through := file.Interval.Through
+	maxCommitTime := max(file.Interval.EndTime, commitclock.FindCommitTime(file.Interval.Clock, through))
+	for after := file.Interval.After; after < through; {
+		own, err := a.slot.ReadInterval(ctx, after)
+		if err != nil {
+			return err
+		}
+		if own.Through <= after || commitclock.FindCommitTime(own.Clock, through) > maxCommitTime {
+			return sqlerror.Newf(pgerrcode.ObjectInUse, "log file %d has commits that the cluster lacks, so its disks have returned to an earlier state: run 'ordex backup stop'",
+				file.Progress.LogNumber)
+		}
+		after = own.Through
+	}
+	return nil
 }
 
 // exportNewIndexes adds the ranges of the indexes that the interval of writer creates, and the entries of those that it publishes.
