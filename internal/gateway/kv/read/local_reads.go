@@ -15,7 +15,7 @@ func (b *Batch) readFromTransaction(t Transaction) batchState {
 	for index := range b.items {
 		start, end := b.GetItem(index)
 		write, isFound := t.FindDeferredWrite(start, end)
-		if isFound && (mayBeOutdated || end != nil || !b.settleLocally(index, write.Kind != storepb.Delete, write.Value)) {
+		if isFound && (end != nil || mayBeOutdated && !t.TryUseUnconfirmedWrite() || !b.settleLocally(index, write.Kind != storepb.Delete, write.Value)) {
 			return batchAwaitingFlush
 		}
 	}

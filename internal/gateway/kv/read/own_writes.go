@@ -20,6 +20,8 @@ type Transaction interface {
 	FindDeferredWrite(start, end []byte) (write storepb.Write, isFound bool)
 	// GetLockedSnapshot returns a timestamp up to which no other transaction has changed the key of a deferred write since its lock.
 	GetLockedSnapshot() uint64
+	// TryUseUnconfirmedWrite reports whether the statement may read a deferred write without a proof of its lock.
+	TryUseUnconfirmedWrite() bool
 	// HasDeferredUpdate is FindDeferredWrite for escrow updates, which only a store can apply to the row of a snapshot.
 	HasDeferredUpdate(start, end []byte) bool
 	// LogDeferredWrites sends those writes to the stores.

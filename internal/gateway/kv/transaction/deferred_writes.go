@@ -76,6 +76,16 @@ func (t *Transaction) deletesDeferredWrite() bool {
 // GetLockedSnapshot implements read.Transaction.
 func (t *Transaction) GetLockedSnapshot() uint64 { return t.lockedSnapshot }
 
+// TryUseUnconfirmedWrite implements read.Transaction. A write that only replaces another tells the client nothing, and the flush of both checks their lock.
+func (t *Transaction) TryUseUnconfirmedWrite() bool {
+	s := &t.statement
+	s.hasUnconfirmedRead = s.IsUpdateWithoutResult && s.SingleRowKind != 0 && t.restartCount == 0
+	return s.hasUnconfirmedRead
+}
+
+// HasUnconfirmedRead reports that the statement has to restart if it writes no row, or if its row causes an error.
+func (t *Transaction) HasUnconfirmedRead() bool { return t.statement.hasUnconfirmedRead }
+
 // confirmDeferredWrites returns nil if the deferred writes have kept their locks so far.
 func (t *Transaction) confirmDeferredWrites(ctx context.Context) error {
 	if err := t.LogDeferredWrites(ctx); err != nil {

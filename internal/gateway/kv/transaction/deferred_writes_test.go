@@ -46,6 +46,7 @@ func TestDeferredWrites(t *testing.T) {
 	t.Run("EndedHolderCausesNoLockOfALaterKey", f.testEndedHolder)
 	t.Run("LostLocksFailTheCommit", f.testLostLocks)
 	t.Run("WriteWithoutItsLockGivesNoAnswer", f.testWriteWithLostLock)
+	t.Run("UpdateWithoutResultPreparesNothing", f.testUpdateWithoutResult)
 	t.Run("LostLockOfMovedKeyFailsTheCommit", f.testLostLockOfMovedKey)
 	t.Run("MoveWaitsForLocks", f.testMoveWaitsForLocks)
 	t.Run("LocksOutlastPlannedRestarts", f.testPlannedRestarts)
@@ -437,6 +438,26 @@ func (f writeFixture) testWriteWithLostLock(t *testing.T) {
 		require.NoError(t, reader.Begin(t.Context()))
 		kvtest.RequireCode(t, pgerrcode.SerializationFailure, useWrite(reader, writes, key))
 	}
+}
+
+func (f writeFixture) testUpdateWithoutResult(t *testing.T) {
+	key, _ := f.createRows(t)
+	reader := kvtest.BeginReader(t, f.client)
+	writes := f.client.BeginTransaction(reader)
+	writes.Put(key, []byte("first"))
+	require.NoError(t, writes.EndStatement(t.Context()))
+	writes.LoseLocks(t, key)
+	require.NoError(t, kvtest.CommitWrites(t.Context(), f.client, func(w *kv.Transaction) { w.Delete(key) }))
+	require.NoError(t, reader.Begin(t.Context()))
+	update := singleRowUpdate
+	update.IsUpdateWithoutResult = true
+	writes.BeginStatement(update)
+	_, err := kvtest.ReadValues(t.Context(), reader, key)
+	require.NoError(t, err)
+	require.True(t, writes.HasUnconfirmedRead())
+	writes.Put(key, []byte("second"))
+	require.NoError(t, writes.EndStatement(t.Context()))
+	kvtest.RequireCode(t, pgerrcode.SerializationFailure, writes.Commit(t.Context()))
 }
 
 func (f writeFixture) testLostLockOfMovedKey(t *testing.T) {

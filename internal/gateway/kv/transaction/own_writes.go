@@ -108,4 +108,5 @@ func (w earlierWrites) FindDeferredWrite(_, _ []byte) (storepb.Write, bool) {
 func (w earlierWrites) LogDeferredWrites(context.Context) error { return nil }
 func (w earlierWrites) HasDeferredUpdate(_, _ []byte) bool      { return false }
 func (w earlierWrites) IsRowLockPending() bool                  { return false }
+func (w earlierWrites) TryUseUnconfirmedWrite() bool            { return false }
 func (w earlierWrites) Rollback()                               {}

@@ -30,6 +30,8 @@ type Statement struct {
 	// SingleRowKind, unless 0, reports that the statement reads one point and nothing else, and makes such a write
 	// of it unless its pushdown program filters it out. The point may then be locked before it is read.
 	SingleRowKind storepb.WriteKind
+	// IsUpdateWithoutResult reports an UPDATE without RETURNING. Its caller must check HasUnconfirmedRead.
+	IsUpdateWithoutResult bool
 	// EscrowUpdate, unless nil, is the effect of a statement that reads one point and nothing else, if it puts that point.
 	EscrowUpdate *escrow.Update
 	// RowIndexID, unless 0, is the primary index of the rows that the statement updates or deletes. EndRow must follow each.
@@ -47,6 +49,8 @@ type Statement struct {
 	isTentative bool
 	// isRowUnqualified reports that the leader has refused EscrowUpdate for the values of its row.
 	isRowUnqualified bool
+	// hasUnconfirmedRead reports that the statement has read a deferred write whose lock may be lost.
+	hasUnconfirmedRead bool
 	// hasSkippedChanges reports that LockAvailable has skipped a key whose last holder had committed.
 	hasSkippedChanges bool
 	claims            claimedKeys

@@ -38,6 +38,7 @@ func (p *portal) beginWrites(plan *cachedPlan) error {
 	if (plan.Kind == planner.Update || plan.Kind == planner.Delete) && !hasLocks && plan.Parts == nil && options.SingleRowKind == 0 {
 		options.RowIndexID = plan.Mutation.Table.GetPrimaryIndex().Layout.IndexID
 	}
+	options.IsUpdateWithoutResult = plan.Kind == planner.Update && plan.Parts == nil && len(plan.Columns) == 0
 	options.WaitsOnlyForRows = plan.Compiled.waitsOnlyForRows
 	p.transaction.BeginWrites(options)
 	for table, use := range listTableUses(plan) {
@@ -138,6 +139,9 @@ func (p *portal) runWrites(plan *cachedPlan, holdsRows, isLast bool) error {
 	} else {
 		p.rowCount, hasRows, err = p.applyRows(plan.Statement, plan.Compiled, p.query, p.selectRowSink(holdsRows))
 	}
+	if p.transaction.GetWrites().HasUnconfirmedRead() && (err == nil && !hasRows || isRowError(err)) {
+		return kv.ErrRestartStatement
+	}
 	if err != nil {
 		return p.deferDuplicate(plan, p.confirmRowError(plan, err))
 	}
@@ -203,12 +207,20 @@ func (p *portal) deferDuplicate(plan *cachedPlan, err error) error {
 	return err
 }
 
+// isRowError reports whether the values of a row may have caused err.
+func isRowError(err error) bool {
+	if err == nil {
+		return false
+	}
+	code := sqlerror.Convert(err).Code
+	return pgerrcode.IsDataException(code) || pgerrcode.IsIntegrityConstraintViolation(code) || code == pgerrcode.CardinalityViolation
+}
+
 // confirmRowError follows the error of a statement that may have computed from rows whose locks are only buffered. It takes
 // those locks, so that the statement restarts if the error came from an outdated value.
 func (p *portal) confirmRowError(plan *cachedPlan, err error) error {
-	code := sqlerror.Convert(err).Code
 	locksFirst := len(plan.Locks) > 0 || plan.Parts != nil || plan.Mutation.OnConflict != nil
-	if !locksFirst || !pgerrcode.IsDataException(code) && !pgerrcode.IsIntegrityConstraintViolation(code) && code != pgerrcode.CardinalityViolation {
+	if !locksFirst || !isRowError(err) {
 		return err
 	}
 	p.execution.LockTrackedKeys()

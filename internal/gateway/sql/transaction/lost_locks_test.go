@@ -1,6 +1,7 @@
 package transaction_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -83,5 +84,31 @@ func TestTransactionWithoutWritesDoesNotCommitAfterLosingATableLock(t *testing.T
 	sqltest.Connect(t, c.DSNs[0]).WaitUntil("SELECT count(*) FROM accounts", "0")
 	for text, holder := range holders {
 		assert.Equal(t, "ERROR 40001", holder.Run("COMMIT"), text)
+	}
+}
+
+func TestUpdateRevealsNoRowWhoseLockIsLost(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	other := sqltest.Connect(t, c.DSNs[1])
+	other.MustRun("CREATE TABLE accounts (id int PRIMARY KEY, balance int CHECK (balance >= 0)); INSERT INTO accounts SELECT generate_series(0, 3), 0")
+	updates := []string{
+		"UPDATE accounts SET balance = balance - 5 WHERE id = 0", "UPDATE accounts SET balance = 0 WHERE id = 1 AND balance > 5",
+		"UPDATE accounts SET balance = balance WHERE id = 2 RETURNING balance", "UPDATE accounts SET balance = 1 / (balance - 1) WHERE id = 3",
+	}
+	var holders []*sqltest.Client
+	for id, update := range updates {
+		holders = append(holders, sqltest.Connect(t, c.DSNs[0]))
+		setBalance := fmt.Sprintf("UPDATE accounts SET balance = 1 WHERE id = %d", id)
+		holders[id].MustRun("BEGIN; " + setBalance)
+		holders[id].Expect(update, []string{"ERROR 23514", "UPDATE 0", "1\nUPDATE 1", "ERROR 22012"}[id])
+		holders[id].MustRun("ROLLBACK; BEGIN; " + setBalance)
+	}
+	c.Gateways[0].Pause()
+	other.MustRun("UPDATE accounts SET balance = 10")
+	c.Gateways[0].Resume()
+	sqltest.Connect(t, c.DSNs[0]).WaitUntil("SELECT sum(balance) FROM accounts", "40")
+	for id, update := range updates {
+		holders[id].Expect(update, "ERROR 40001")
 	}
 }
