@@ -307,3 +307,15 @@ func TestLogFileOfADiscardedHistoryIsNotAdopted(t *testing.T) {
 		a.requireLatestState(expected)
 	})
 }
+
+func TestLatestRestoreWithoutABaseNamesTheOrdinaryBackup(t *testing.T) {
+	runArchiveTest(t, day, func(a *archiveTest) {
+		a.query(fmt.Sprintf("CALL ordex_backup('%s')", a.location))
+		time.Sleep(2 * time.Second)
+		a.insertRow()
+		a.stopArchiving()
+		require.NoError(a.t, os.Remove(filepath.Join(a.location, "continuous/bases/0000000001/base")))
+		_, err := a.send(fmt.Sprintf("CALL ordex_restore('%s', '', 't', 'copy')", a.location))
+		require.Contains(a.t, sqlerror.Convert(err).Hint, "--backup 000001-")
+	})
+}

@@ -104,8 +104,8 @@ func planLatestState(ctx context.Context, archive *continuous.Archive, backups *
 		}
 	}
 	// Without the manifest, the times decide, and the restore of a newer backup reports the error.
-	manifest, _, _ := backups.ReadManifest(ctx, "")
-	return archive.PlanLatest(ctx, func(last *continuous.LogFile) bool {
+	manifest, name, _ := backups.ReadManifest(ctx, "")
+	plan, err := archive.PlanLatest(ctx, func(last *continuous.LogFile) bool {
 		if base, _ := archive.FindChainBase(ctx, last.Progress); base != nil && base.Export.Manifest.ClusterId == manifest.GetClusterId() {
 			// Within a cluster, timestamps are exact whatever the clocks show.
 			return max(last.Interval.Through, base.Export.Manifest.Timestamp) <= manifest.GetTimestamp()
@@ -113,6 +113,12 @@ func planLatestState(ctx context.Context, archive *continuous.Archive, backups *
 		// The name of a backup has whole seconds.
 		return time.UnixMicro(last.Interval.EndTime).Before(backupTime.Add(time.Second))
 	})
+	if manifest != nil && continuous.IsDamage(err) {
+		damage := sqlerror.Convert(err)
+		err = sqlerror.New(damage.Code, damage.Message).WithHint("The continuous backup is later than the last ordinary backup. Its start has failed, or its files are damaged. " +
+			"To restore without its last commits, pass --backup " + name + ", or --at with a time of 'ordex backup list'.")
+	}
+	return plan, err
 }
 
 // waitUntilArchived returns why it could not wait for the cluster's own archiver. It ignores errors of the archive, which the plan reports.
