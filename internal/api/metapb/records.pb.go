@@ -792,9 +792,11 @@ type CatalogChange struct {
 	// defers_counter_deletion retires dropped_counters too, whatever their values. Both kinds are deleted when the GC watermark passes the commit.
 	DefersCounterDeletion bool `protobuf:"varint,20,opt,name=defers_counter_deletion,json=defersCounterDeletion,proto3" json:"defers_counter_deletion,omitempty"`
 	// No entry outside tables may have one of added_names, even among its implicit_names. From cluster version 3 on.
-	AddedNames    []string `protobuf:"bytes,21,rep,name=added_names,json=addedNames,proto3" json:"added_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AddedNames []string `protobuf:"bytes,21,rep,name=added_names,json=addedNames,proto3" json:"added_names,omitempty"`
+	// If nonzero, the change requires this feed.Catalog.HashTableNames. From cluster version 5 on.
+	ExpectedTableNamesHash uint64 `protobuf:"fixed64,49,opt,name=expected_table_names_hash,json=expectedTableNamesHash,proto3" json:"expected_table_names_hash,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *CatalogChange) Reset() {
@@ -888,6 +890,13 @@ func (x *CatalogChange) GetAddedNames() []string {
 		return x.AddedNames
 	}
 	return nil
+}
+
+func (x *CatalogChange) GetExpectedTableNamesHash() uint64 {
+	if x != nil {
+		return x.ExpectedTableNamesHash
+	}
+	return 0
 }
 
 // WriteBarrierChange sets or removes a WriteBarrier, and keeps the table's version.
@@ -1619,7 +1628,7 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\x12'\n" +
 	"\x05table\x18\x03 \x01(\v2\x11.ordex.meta.TableR\x05table\x12,\n" +
 	"\x12requires_no_writes\x18\x04 \x01(\bR\x10requiresNoWrites\x12%\n" +
-	"\x0escan_timestamp\x18\x05 \x01(\x04R\rscanTimestamp\"\xbd\x04\n" +
+	"\x0escan_timestamp\x18\x05 \x01(\x04R\rscanTimestamp\"\xf8\x04\n" +
 	"\rCatalogChange\x12/\n" +
 	"\x06tables\x18\x01 \x03(\v2\x17.ordex.meta.TableChangeR\x06tables\x12\x1d\n" +
 	"\n" +
@@ -1632,7 +1641,8 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\x10retired_counters\x18\v \x03(\v2..ordex.meta.CatalogChange.RetiredCountersEntryR\x0fretiredCounters\x126\n" +
 	"\x17defers_counter_deletion\x18\x14 \x01(\bR\x15defersCounterDeletion\x12\x1f\n" +
 	"\vadded_names\x18\x15 \x03(\tR\n" +
-	"addedNames\x1aB\n" +
+	"addedNames\x129\n" +
+	"\x19expected_table_names_hash\x181 \x01(\x06R\x16expectedTableNamesHash\x1aB\n" +
 	"\x14RetiredCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xca\x01\n" +

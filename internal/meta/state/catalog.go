@@ -28,7 +28,8 @@ type catalogChange struct {
 
 func (s *state) checkCatalogChange(request *metapb.CatalogChange, snapshot uint64) (*catalogChange, *refusal) {
 	catalog := s.view.Catalog
-	if request.ExpectedCatalogVersion != 0 && request.ExpectedCatalogVersion != catalog.Version {
+	if request.ExpectedCatalogVersion != 0 && request.ExpectedCatalogVersion != catalog.Version ||
+		request.ExpectedTableNamesHash != 0 && request.ExpectedTableNamesHash != catalog.HashTableNames() {
 		return nil, &refusal{outcome: metapb.Outcome_OUTCOME_TABLE_CHANGED}
 	}
 	if request.Settings != nil && request.Settings.Version != catalog.GetSettings().Version+1 {

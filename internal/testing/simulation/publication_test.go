@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -77,6 +78,24 @@ func TestPublicationChangeStoresNoTable(t *testing.T) {
 		for _, sql := range []string{"CREATE PUBLICATION shop FOR ALL TABLES", "ALTER PUBLICATION shop SET (publish = 'insert')", "DROP PUBLICATION shop"} {
 			a.query(sql)
 			require.Equal(t, expectedVersion, listTables()[0].Version, sql)
+		}
+	})
+}
+
+func TestPublicationCommitsBesideChangesOfOtherObjects(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		a := startArchiveCluster(t, filepath.Join(t.TempDir(), "archive"), 1)
+		a.query("CREATE TABLE orders (id int)")
+		a.network.SlowDown(a.gateways[1].address, 10*time.Millisecond)
+		var isPublished atomic.Bool
+		go func() {
+			defer isPublished.Store(true)
+			_, err := sendQuery(a.gateways[1], "BEGIN; CREATE PUBLICATION shop FOR ALL TABLES; COMMIT")
+			assert.NoError(t, err)
+		}()
+		for index := 0; !isPublished.Load(); index++ {
+			require.Less(t, index, 1000)
+			a.query(fmt.Sprint("CREATE ROLE role_", index))
 		}
 	})
 }

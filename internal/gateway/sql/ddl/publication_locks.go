@@ -5,7 +5,9 @@ import (
 	"context"
 	"slices"
 
+	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
@@ -13,8 +15,8 @@ import (
 // A writer is checked, and writes its events, under the publications of its statement, but is decoded with those of its commit. So the commit
 // of a publication locks the tables that it publishes differently, and a writer that has got its lock compares its publications with the latest.
 
-// lockRepublishedTables precedes the commit. It returns the catalog version that the commit requires, or 0.
-func (t *Transaction) lockRepublishedTables(ctx context.Context) (requiredVersion uint64, err error) {
+// lockRepublishedTables precedes the commit. It returns the argument of requireTables.
+func (t *Transaction) lockRepublishedTables(ctx context.Context) (required *feed.Catalog, err error) {
 	var changes []objectChange
 	for _, change := range t.objectChanges {
 		if cmp.Or(change.committed, change.working).Kind == catalog.KindPublication {
@@ -22,11 +24,11 @@ func (t *Transaction) lockRepublishedTables(ctx context.Context) (requiredVersio
 		}
 	}
 	if len(changes) == 0 {
-		return 0, nil
+		return nil, nil
 	}
 	for lockedIDs := map[uint32]bool{}; ; {
 		if err := t.host.RenewSnapshot(ctx); err != nil {
-			return 0, err
+			return nil, err
 		}
 		listUnlocked := func(schema *catalog.Catalog) []uint32 {
 			return slices.DeleteFunc(listRepublishedTables(schema, changes), func(id uint32) bool {
@@ -44,15 +46,15 @@ func (t *Transaction) lockRepublishedTables(ctx context.Context) (requiredVersio
 				if tableIDs = listUnlocked(latest); len(tableIDs) > 0 && !t.host.MayChangeSnapshot() {
 					return NewConcurrentChangeError(latest.GetEntry(tableIDs[0]))
 				}
-				requiredVersion = getRequiredVersion(reader.Snapshot(), changes)
+				required = getRequiredCatalog(reader.Snapshot(), changes)
 				return nil
 			})
 			if err != nil || len(tableIDs) == 0 {
-				return requiredVersion, err
+				return required, err
 			}
 		}
 		if err := t.host.LockObjects(ctx, metapb.ModeSchemaChange, tableIDs...); err != nil {
-			return 0, err
+			return nil, err
 		}
 		for _, id := range tableIDs {
 			lockedIDs[id] = true
@@ -74,22 +76,34 @@ func listRepublishedTables(schema *catalog.Catalog, changes []objectChange) (tab
 	return tableIDs
 }
 
-// getRequiredVersion returns the catalog version of snapshot if changes also apply to the tables of a later catalog, which have no lock. Otherwise it returns 0.
-func getRequiredVersion(snapshot *kv.Snapshot, changes []objectChange) uint64 {
+// getRequiredCatalog returns the catalog of snapshot if changes also apply to the tables of a later one, which have no lock. Otherwise it returns nil.
+func getRequiredCatalog(snapshot *kv.Snapshot, changes []objectChange) *feed.Catalog {
 	hasImplicitTables := func(object *catalog.Object) bool {
 		return object != nil && (object.Publication.HasAllTables || len(object.Publication.SchemaIDs) > 0)
 	}
 	if slices.ContainsFunc(changes, func(change objectChange) bool {
 		return hasImplicitTables(change.committed) || hasImplicitTables(change.working)
 	}) {
-		return snapshot.Catalog.Version
+		return snapshot.Catalog
 	}
-	return 0
+	return nil
+}
+
+// requireTables makes change fail unless the tables are still those of required, which may be nil.
+func (m *Manager) requireTables(change *metapb.CatalogChange, required *feed.Catalog) {
+	switch {
+	case required == nil:
+	case m.client.Node.GetClusterVersion() >= version.Correctness:
+		change.ExpectedTableNamesHash = required.HashTableNames()
+	default:
+		change.ExpectedCatalogVersion = required.Version
+	}
 }
 
 // PublicationGuard adds publications outside an SQL transaction.
 type PublicationGuard struct {
-	locker Locker
+	manager *Manager
+	locker  Locker
 	// Close releases the locks.
 	Close func()
 }
@@ -97,10 +111,10 @@ type PublicationGuard struct {
 // NewPublicationGuard returns a guard, which the caller closes after the commit.
 func (m *Manager) NewPublicationGuard() PublicationGuard {
 	locker, closeLocker := m.newBackgroundLocker()
-	return PublicationGuard{locker, closeLocker}
+	return PublicationGuard{m, locker, closeLocker}
 }
 
-// LockTables waits for the writers of the tables of schema that the publications among added have, and makes change require that catalog.
+// LockTables waits for the writers of the tables of schema that the publications among added have, and makes change require those tables.
 func (g PublicationGuard) LockTables(ctx context.Context, snapshot *kv.Snapshot, schema *catalog.Catalog, added []*catalog.Object, change *metapb.CatalogChange) error {
 	var changes []objectChange
 	for _, object := range added {
@@ -108,7 +122,7 @@ func (g PublicationGuard) LockTables(ctx context.Context, snapshot *kv.Snapshot,
 			changes = append(changes, objectChange{working: object})
 		}
 	}
-	change.ExpectedCatalogVersion = getRequiredVersion(snapshot, changes)
+	g.manager.requireTables(change, getRequiredCatalog(snapshot, changes))
 	return g.locker.LockObjects(ctx, metapb.ModeSchemaChange, listRepublishedTables(schema, changes)...)
 }
 

@@ -251,13 +251,13 @@ func (t *Transaction) PrepareCommit(ctx context.Context) error {
 	if err := t.waitForRemainingWriters(ctx); err != nil {
 		return err
 	}
-	requiredVersion, err := t.lockRepublishedTables(ctx)
+	required, err := t.lockRepublishedTables(ctx)
 	if err != nil {
 		return err
 	}
 	change, err := t.buildChange()
 	if err == nil {
-		change.ExpectedCatalogVersion = requiredVersion
+		t.manager.requireTables(change, required)
 		err = checkCatalogSize(t.manager.client.Mirror.GetLatestView().Catalog, change)
 	}
 	if err == nil {
