@@ -32,7 +32,9 @@ func (t *Transaction) lockRepublishedTables(ctx context.Context) (required *feed
 		}
 		listUnlocked := func(schema *catalog.Catalog) []uint32 {
 			return slices.DeleteFunc(listRepublishedTables(schema, changes), func(id uint32) bool {
-				return lockedIDs[id] || t.changes[id] != nil && t.changes[id].committed == nil
+				// A table that the transaction has changed for its writers has its lock.
+				pending := t.changes[id]
+				return lockedIDs[id] || pending != nil && (pending.committed == nil || !pending.keepsWriters)
 			})
 		}
 		tableIDs := listUnlocked(t.schema)

@@ -231,6 +231,8 @@ func TestFixedSnapshotCannotMissChangeOfPublication(t *testing.T) {
 		writer.Expect(test[0], test[1])
 		writer.MustRun("ROLLBACK")
 	}
+	writer.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE filtered; DROP TABLE app.items; DROP PUBLICATION shop")
+	writer.Expect("COMMIT", "COMMIT")
 }
 
 // The second transaction reserves its units in a row that lacks those of the first.
