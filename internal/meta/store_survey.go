@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"math/big"
 	"slices"
 	"sync"
 	"time"
@@ -16,8 +17,10 @@ import (
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/meta/placement"
+	"ordex.invalid/ordex.git/internal/meta/ranges"
 	"ordex.invalid/ordex.git/internal/meta/state"
 	"ordex.invalid/ordex.git/internal/replication"
 )
@@ -153,15 +156,37 @@ func (s *storeSurvey) findDroppedGroups(ctx context.Context, view *feed.View, st
 	return newest
 }
 
+// addUnreportedGroups returns records for the groups that lost entries have created and dropped. It adds their other silent groups to
+// holders if the search cannot find them among the destinations of moves: a dropped group has lost those, and older clusters ignore them.
+func (s *storeSurvey) addUnreportedGroups(holders map[uint32][]uint32, topology *feed.Topology, dropped *storepb.DroppedGroups) (records []*replicationpb.GroupRecord) {
+	awaitsAllGroups := s.machine.GetClusterVersion() < version.Correctness || slices.ContainsFunc(dropped.GroupIds, func(groupID uint32) bool {
+		group := topology.GetGroup(groupID)
+		return group == nil || !group.IsDropped
+	})
+	groupIDs := new(big.Int).SetBytes(dropped.GroupIdBitmap)
+	for groupID := uint32(len(topology.Groups)); int(groupID) < groupIDs.BitLen(); groupID++ {
+		switch _, isReported := holders[groupID]; {
+		case isReported || groupIDs.Bit(int(groupID)) == 0:
+		case slices.Contains(dropped.GroupIds, groupID):
+			records = append(records, state.NewDroppedRecord(groupID, 1))
+		case awaitsAllGroups:
+			holders[groupID] = nil
+		}
+	}
+	return records
+}
+
 // buildCommand closes every group, with a record that its replicas accept.
 func (s *storeSurvey) buildCommand(ctx context.Context) *metapb.BeginRecoveryCommand {
 	reportingIDs := s.listReportingStoreIDs()
 	view := s.machine.GetView()
 	dropped := s.findDroppedGroups(ctx, &view, reportingIDs)
 	command := &metapb.BeginRecoveryCommand{NewestTimestamp: dropped.Timestamp}
+	holders, destinations := s.listHolders(view.Topology), ranges.DestinationPositions{}
+	command.Groups = s.addUnreportedGroups(holders, view.Topology, dropped)
 	var inspections errgroup.Group
 	inspections.SetLimit(concurrentInspectionCount)
-	for groupID, storeIDs := range s.listHolders(view.Topology) {
+	for groupID, storeIDs := range holders {
 		inspections.Go(func() error {
 			found := s.findSurvivors(ctx, groupID, storeIDs)
 			// The loss of a group's entries needs its own confirmation. Lost entries may have moved all its replicas to silent stores.
@@ -172,13 +197,14 @@ func (s *storeSurvey) buildCommand(ctx context.Context) *metapb.BeginRecoveryCom
 			} else if slices.Contains(dropped.GroupIds, groupID) {
 				// It owned no key in the end, so it continues as an empty group, with the ranges that the search finds empty.
 				position, storeIDs = replication.Position{}, nil
-			} else if position.Index == 0 && found.IsComplete && view.Topology.GetGroup(groupID) != nil {
+			} else if position.Index == 0 && found.IsComplete && (view.Topology.GetGroup(groupID) != nil || len(storeIDs) == 0) {
 				// Lost entries may have moved keys to it. Only a replica without an applied entry lacks this position.
 				position = replication.Position{Term: 1, Index: 1}
 			}
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			command.NewestTimestamp = max(command.NewestTimestamp, applied.GetNewestTimestamp())
+			destinations.Add(applied.GetDestinations())
 			command.Groups = append(command.Groups, buildSurveyedRecord(view.Topology, groupID, slices.Concat(storeIDs, reportingIDs), found.Replicas))
 			command.Losses = append(command.Losses, &metapb.GroupLoss{Survivor: &metapb.Position{GroupId: groupID, Term: position.Term, Index: position.Index}})
 			command.SearchedGroupIds = append(command.SearchedGroupIds, groupID)
@@ -186,6 +212,13 @@ func (s *storeSurvey) buildCommand(ctx context.Context) *metapb.BeginRecoveryCom
 		})
 	}
 	_ = inspections.Wait() // None fails.
+	// The source of a lost move has deleted its keys, so a destination that lacks them has lost entries too.
+	for _, loss := range command.Losses {
+		survivor, needed := loss.Survivor, destinations[loss.Survivor.GroupId]
+		if (replication.Position{Term: survivor.Term, Index: survivor.Index}).Less(needed) && !slices.Contains(dropped.GroupIds, survivor.GroupId) {
+			survivor.Term, survivor.Index = needed.Term, needed.Index
+		}
+	}
 	lastGroupID := slices.Max(append(dropped.GroupIds, uint32(len(view.Topology.Groups))))
 	for _, record := range command.Groups {
 		lastGroupID = max(lastGroupID, record.Id)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/big"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -170,11 +171,14 @@ func (l *leader) recordHeartbeat(_ context.Context, request *metapb.HeartbeatReq
 		Capture:             l.machine.GetCaptureSettings(),
 		RowLimits:           l.stores.rowLimits.Load(),
 	}
-	for _, group := range view.Topology.Groups {
-		if group != nil && group.IsDropped {
+	var groupIDs big.Int
+	for _, group := range view.Topology.ListAllGroups() {
+		groupIDs.SetBit(&groupIDs, int(group.Id), 1)
+		if group.IsDropped {
 			reply.DroppedGroupIds = append(reply.DroppedGroupIds, group.Id)
 		}
 	}
+	reply.GroupIdBitmap = groupIDs.Bytes()
 	reply.IsBypassed = !l.stores.isLive(view.Topology, store.Id, time.Now())
 	if request.IsStalled {
 		l.supervisor.HandleStalledReport(store.Id, request.Replicas)

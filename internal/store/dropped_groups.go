@@ -34,10 +34,10 @@ func (s *server) recordDroppedGroups(ctx context.Context, replies <-chan *metapb
 
 // saveDroppedGroups returns the list in the file. It ignores an older one, which can be of a history that a recovery has discarded.
 func (s *server) saveDroppedGroups(saved *storepb.DroppedGroups, reply *metapb.HeartbeatReply) *storepb.DroppedGroups {
-	if reply.Timestamp <= saved.GetTimestamp() || slices.Equal(reply.DroppedGroupIds, saved.GetGroupIds()) {
+	if reply.Timestamp <= saved.GetTimestamp() || slices.Equal(reply.DroppedGroupIds, saved.GetGroupIds()) && slices.Equal(reply.GroupIdBitmap, saved.GetGroupIdBitmap()) {
 		return saved
 	}
-	next := &storepb.DroppedGroups{Timestamp: reply.Timestamp, GroupIds: reply.DroppedGroupIds, ClusterId: s.identity.ClusterID}
+	next := &storepb.DroppedGroups{Timestamp: reply.Timestamp, GroupIds: reply.DroppedGroupIds, GroupIdBitmap: reply.GroupIdBitmap, ClusterId: s.identity.ClusterID}
 	encoded, _ := proto.Marshal(next) // It fails only for a string.
 	encoded = binary.LittleEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
 	path := filepath.Join(s.config.DataDirectory, droppedGroupsFile)

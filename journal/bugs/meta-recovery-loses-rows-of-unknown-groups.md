@@ -1,11 +1,14 @@
-# A recovery of meta loses rows that moved to groups which it does not know
+# A recovery of meta lost rows that moved to groups which it did not know
 
 - **Found by:** The developer of the fixes to recovery (a model), as what they leave.
 - **Symptom:** Ranges moved to the groups of three new stores while meta's survivor was down. Those stores were down during `admin recover`, which succeeded.
   601 of 1,200 rows remained after they had restarted.
-- **Cause:** Only the lost entries name those groups and stores, and the former owners have deleted the rows.
-- **Open:** [The search for lost moves](meta-recovery-deletes-rows-of-groups-that-answer-late.md) was extended to silent groups, but covers only known ones. The
-  report names this loss, and the replicas are not deleted.
-- **Left to try:** Keep a table closed, until `--abandon-groups`, if its group has moved a range away that no searched group has.
-- **Test:** `meta_recovery_loses_rows_of_unknown_groups.py` in testing/knownbugs, an expected failure.
-- **Cost:** None, since nothing changed.
+- **Cause:** Only the lost entries named those groups and stores, and the former owners had deleted the rows.
+- **Fix:** The source of a move records the destination and its required position. The search adds an unknown destination as a closed group, so the
+  tables wait for its stores, or for `--abandon-groups`. A destination whose replicas lack that position needs a confirmation of its own. Stores also save
+  the IDs of all groups, which the survey awaits if a source may have been dropped, and at cluster version 4.
+- **Rejected:** Closing a table with a range in which no group has a key: a lost split leaves part of the range behind. Always awaiting every recorded
+  group: stores save the list a heartbeat late, and groups that got no row would block the recovery.
+- **Test:** `TestRecoveryWaitsForGroupsThatOnlyLostEntriesHaveCreated`.
+- **Cost:** If such stores are lost for good, the recovery needs a second run with `--abandon-groups`. About 15 bytes per destination in a group's state, and a bit per group
+  in a heartbeat's reply. Moves and groups that only processes of 0.4 have seen are not recorded.

@@ -312,8 +312,10 @@ type AdvanceRecoveryCommand struct {
 	VerifiedTableIds     []uint32  `protobuf:"varint,6,rep,packed,name=verified_table_ids,json=verifiedTableIds,proto3" json:"verified_table_ids,omitempty"`
 	// unmoved_group_ids leave the search, since no lost move concerns them. From cluster version 5 on.
 	UnmovedGroupIds []uint32 `protobuf:"varint,7,rep,packed,name=unmoved_group_ids,json=unmovedGroupIds,proto3" json:"unmoved_group_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// found_groups join the search as closed groups, with these survivors. Only lost entries have created them. From cluster version 5 on.
+	FoundGroups   []*Position `protobuf:"bytes,8,rep,name=found_groups,json=foundGroups,proto3" json:"found_groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdvanceRecoveryCommand) Reset() {
@@ -391,6 +393,13 @@ func (x *AdvanceRecoveryCommand) GetVerifiedTableIds() []uint32 {
 func (x *AdvanceRecoveryCommand) GetUnmovedGroupIds() []uint32 {
 	if x != nil {
 		return x.UnmovedGroupIds
+	}
+	return nil
+}
+
+func (x *AdvanceRecoveryCommand) GetFoundGroups() []*Position {
+	if x != nil {
+		return x.FoundGroups
 	}
 	return nil
 }
@@ -527,7 +536,7 @@ const file_internal_api_metapb_recovery_proto_rawDesc = "" +
 	"\x06losses\x18\x01 \x03(\v2\x15.ordex.meta.GroupLossR\x06losses\x126\n" +
 	"\x06groups\x18\x02 \x03(\v2\x1e.ordex.replication.GroupRecordR\x06groups\x12,\n" +
 	"\x12searched_group_ids\x18\x03 \x03(\rR\x10searchedGroupIds\x12)\n" +
-	"\x10newest_timestamp\x18\x04 \x01(\x04R\x0fnewestTimestamp\"\xba\x02\n" +
+	"\x10newest_timestamp\x18\x04 \x01(\x04R\x0fnewestTimestamp\"\xf3\x02\n" +
 	"\x16AdvanceRecoveryCommand\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1f\n" +
 	"\vends_search\x18\x02 \x01(\bR\n" +
@@ -537,7 +546,8 @@ const file_internal_api_metapb_recovery_proto_rawDesc = "" +
 	"\breopened\x18\x04 \x01(\v2\x14.ordex.meta.PositionR\breopened\x124\n" +
 	"\x16has_advanced_sequences\x18\x05 \x01(\bR\x14hasAdvancedSequences\x12,\n" +
 	"\x12verified_table_ids\x18\x06 \x03(\rR\x10verifiedTableIds\x12*\n" +
-	"\x11unmoved_group_ids\x18\a \x03(\rR\x0funmovedGroupIds\"\xe6\x02\n" +
+	"\x11unmoved_group_ids\x18\a \x03(\rR\x0funmovedGroupIds\x127\n" +
+	"\ffound_groups\x18\b \x03(\v2\x14.ordex.meta.PositionR\vfoundGroups\"\xe6\x02\n" +
 	"\rMemberPreview\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12(\n" +
 	"\x10last_commit_time\x18\x02 \x01(\x03R\x0elastCommitTime\x12'\n" +
@@ -579,15 +589,16 @@ var file_internal_api_metapb_recovery_proto_depIdxs = []int32{
 	1,  // 3: ordex.meta.BeginRecoveryCommand.losses:type_name -> ordex.meta.GroupLoss
 	6,  // 4: ordex.meta.BeginRecoveryCommand.groups:type_name -> ordex.replication.GroupRecord
 	5,  // 5: ordex.meta.AdvanceRecoveryCommand.reopened:type_name -> ordex.meta.Position
-	7,  // 6: ordex.meta.MemberPreview.stores:type_name -> ordex.meta.Store
-	6,  // 7: ordex.meta.MemberPreview.groups:type_name -> ordex.replication.GroupRecord
-	5,  // 8: ordex.meta.MemberPreview.required:type_name -> ordex.meta.Position
-	0,  // 9: ordex.meta.MemberPreview.recovery:type_name -> ordex.meta.Recovery
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	5,  // 6: ordex.meta.AdvanceRecoveryCommand.found_groups:type_name -> ordex.meta.Position
+	7,  // 7: ordex.meta.MemberPreview.stores:type_name -> ordex.meta.Store
+	6,  // 8: ordex.meta.MemberPreview.groups:type_name -> ordex.replication.GroupRecord
+	5,  // 9: ordex.meta.MemberPreview.required:type_name -> ordex.meta.Position
+	0,  // 10: ordex.meta.MemberPreview.recovery:type_name -> ordex.meta.Recovery
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_recovery_proto_init() }

@@ -1135,8 +1135,10 @@ type HeartbeatReply struct {
 	RowLimits *RowLimits               `protobuf:"bytes,30,opt,name=row_limits,json=rowLimits,proto3" json:"row_limits,omitempty"`
 	// dropped_group_ids is complete at timestamp. A store keeps it for a recovery of meta.
 	DroppedGroupIds []uint32 `protobuf:"varint,31,rep,packed,name=dropped_group_ids,json=droppedGroupIds,proto3" json:"dropped_group_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// group_id_bitmap is kept with that list. It is a big-endian integer with a bit for each group, dropped or not.
+	GroupIdBitmap []byte `protobuf:"bytes,32,opt,name=group_id_bitmap,json=groupIdBitmap,proto3" json:"group_id_bitmap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatReply) Reset() {
@@ -1242,6 +1244,13 @@ func (x *HeartbeatReply) GetRowLimits() *RowLimits {
 func (x *HeartbeatReply) GetDroppedGroupIds() []uint32 {
 	if x != nil {
 		return x.DroppedGroupIds
+	}
+	return nil
+}
+
+func (x *HeartbeatReply) GetGroupIdBitmap() []byte {
+	if x != nil {
+		return x.GroupIdBitmap
 	}
 	return nil
 }
@@ -2183,7 +2192,7 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\n" +
 	"is_stalled\x18\x0e \x01(\bR\tisStalled\x124\n" +
 	"\n" +
-	"row_limits\x18\x1e \x01(\v2\x15.ordex.meta.RowLimitsR\trowLimits\"\x96\x04\n" +
+	"row_limits\x18\x1e \x01(\v2\x15.ordex.meta.RowLimitsR\trowLimits\"\xbe\x04\n" +
 	"\x0eHeartbeatReply\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12!\n" +
 	"\fgc_watermark\x18\x02 \x01(\x04R\vgcWatermark\x126\n" +
@@ -2200,7 +2209,8 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\acapture\x18< \x01(\v2\x1c.ordex.store.CaptureSettingsR\acapture\x124\n" +
 	"\n" +
 	"row_limits\x18\x1e \x01(\v2\x15.ordex.meta.RowLimitsR\trowLimits\x12*\n" +
-	"\x11dropped_group_ids\x18\x1f \x03(\rR\x0fdroppedGroupIds\".\n" +
+	"\x11dropped_group_ids\x18\x1f \x03(\rR\x0fdroppedGroupIds\x12&\n" +
+	"\x0fgroup_id_bitmap\x18  \x01(\fR\rgroupIdBitmap\".\n" +
 	"\x0fTopologyRequest\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\rR\bgroupIds\"\xa4\x01\n" +
 	"\rTopologyReply\x126\n" +

@@ -290,8 +290,10 @@ type FinishMoveRequest struct {
 	Move    *Move                  `protobuf:"bytes,2,opt,name=move,proto3" json:"move,omitempty"`
 	// switch_timestamp is 0 for a cancelled move.
 	SwitchTimestamp uint64 `protobuf:"varint,3,opt,name=switch_timestamp,json=switchTimestamp,proto3" json:"switch_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// destination is set for a switched move that has one. Release 0.4 omits and ignores it.
+	Destination   *Destination `protobuf:"bytes,4,opt,name=destination,proto3" json:"destination,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinishMoveRequest) Reset() {
@@ -345,6 +347,74 @@ func (x *FinishMoveRequest) GetSwitchTimestamp() uint64 {
 	return 0
 }
 
+func (x *FinishMoveRequest) GetDestination() *Destination {
+	if x != nil {
+		return x.Destination
+	}
+	return nil
+}
+
+// Destination is a group that has received keys, and a position of its log that covers them.
+type Destination struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Destination) Reset() {
+	*x = Destination{}
+	mi := &file_internal_api_storepb_control_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Destination) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Destination) ProtoMessage() {}
+
+func (x *Destination) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_storepb_control_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Destination.ProtoReflect.Descriptor instead.
+func (*Destination) Descriptor() ([]byte, []int) {
+	return file_internal_api_storepb_control_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Destination) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *Destination) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Destination) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // MeasureRequest asks any replica for the logical size of spans, and for keys that split them.
 // It scans the spans, so use it on ranges that samples show to have changed.
 type MeasureRequest struct {
@@ -362,7 +432,7 @@ type MeasureRequest struct {
 
 func (x *MeasureRequest) Reset() {
 	*x = MeasureRequest{}
-	mi := &file_internal_api_storepb_control_proto_msgTypes[5]
+	mi := &file_internal_api_storepb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +444,7 @@ func (x *MeasureRequest) String() string {
 func (*MeasureRequest) ProtoMessage() {}
 
 func (x *MeasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_control_proto_msgTypes[5]
+	mi := &file_internal_api_storepb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +457,7 @@ func (x *MeasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureRequest.ProtoReflect.Descriptor instead.
 func (*MeasureRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_api_storepb_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MeasureRequest) GetGroupId() uint32 {
@@ -435,7 +505,7 @@ type MeasureReply struct {
 
 func (x *MeasureReply) Reset() {
 	*x = MeasureReply{}
-	mi := &file_internal_api_storepb_control_proto_msgTypes[6]
+	mi := &file_internal_api_storepb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +517,7 @@ func (x *MeasureReply) String() string {
 func (*MeasureReply) ProtoMessage() {}
 
 func (x *MeasureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_control_proto_msgTypes[6]
+	mi := &file_internal_api_storepb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +530,7 @@ func (x *MeasureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureReply.ProtoReflect.Descriptor instead.
 func (*MeasureReply) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_api_storepb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MeasureReply) GetSizes() []*SpanSize {
@@ -482,7 +552,7 @@ type SpanSize struct {
 
 func (x *SpanSize) Reset() {
 	*x = SpanSize{}
-	mi := &file_internal_api_storepb_control_proto_msgTypes[7]
+	mi := &file_internal_api_storepb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +564,7 @@ func (x *SpanSize) String() string {
 func (*SpanSize) ProtoMessage() {}
 
 func (x *SpanSize) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_control_proto_msgTypes[7]
+	mi := &file_internal_api_storepb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +577,7 @@ func (x *SpanSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanSize.ProtoReflect.Descriptor instead.
 func (*SpanSize) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_api_storepb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SpanSize) GetBytes() uint64 {
@@ -543,7 +613,7 @@ type LoadReport struct {
 
 func (x *LoadReport) Reset() {
 	*x = LoadReport{}
-	mi := &file_internal_api_storepb_control_proto_msgTypes[8]
+	mi := &file_internal_api_storepb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +625,7 @@ func (x *LoadReport) String() string {
 func (*LoadReport) ProtoMessage() {}
 
 func (x *LoadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_control_proto_msgTypes[8]
+	mi := &file_internal_api_storepb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +638,7 @@ func (x *LoadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
 func (*LoadReport) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_api_storepb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LoadReport) GetSamples() []*LoadSample {
@@ -601,7 +671,7 @@ type LoadSample struct {
 
 func (x *LoadSample) Reset() {
 	*x = LoadSample{}
-	mi := &file_internal_api_storepb_control_proto_msgTypes[9]
+	mi := &file_internal_api_storepb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +683,7 @@ func (x *LoadSample) String() string {
 func (*LoadSample) ProtoMessage() {}
 
 func (x *LoadSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_storepb_control_proto_msgTypes[9]
+	mi := &file_internal_api_storepb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +696,7 @@ func (x *LoadSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadSample.ProtoReflect.Descriptor instead.
 func (*LoadSample) Descriptor() ([]byte, []int) {
-	return file_internal_api_storepb_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_api_storepb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LoadSample) GetGroupId() uint32 {
@@ -685,11 +755,16 @@ const file_internal_api_storepb_control_proto_rawDesc = "" +
 	"\rTransferReply\x12,\n" +
 	"\x06source\x18\x01 \x01(\v2\x14.ordex.store.OutcomeR\x06source\x126\n" +
 	"\vdestination\x18\x02 \x01(\v2\x14.ordex.store.OutcomeR\vdestination\x12!\n" +
-	"\fcopied_bytes\x18\x03 \x01(\x04R\vcopiedBytes\"\x80\x01\n" +
+	"\fcopied_bytes\x18\x03 \x01(\x04R\vcopiedBytes\"\xbc\x01\n" +
 	"\x11FinishMoveRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12%\n" +
 	"\x04move\x18\x02 \x01(\v2\x11.ordex.store.MoveR\x04move\x12)\n" +
-	"\x10switch_timestamp\x18\x03 \x01(\x04R\x0fswitchTimestamp\"\xc1\x01\n" +
+	"\x10switch_timestamp\x18\x03 \x01(\x04R\x0fswitchTimestamp\x12:\n" +
+	"\vdestination\x18\x04 \x01(\v2\x18.ordex.store.DestinationR\vdestination\"R\n" +
+	"\vDestination\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xc1\x01\n" +
 	"\x0eMeasureRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12'\n" +
 	"\x05spans\x18\x02 \x03(\v2\x11.ordex.store.SpanR\x05spans\x12\x1f\n" +
@@ -728,34 +803,36 @@ func file_internal_api_storepb_control_proto_rawDescGZIP() []byte {
 	return file_internal_api_storepb_control_proto_rawDescData
 }
 
-var file_internal_api_storepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_api_storepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_api_storepb_control_proto_goTypes = []any{
 	(*Span)(nil),              // 0: ordex.store.Span
 	(*Move)(nil),              // 1: ordex.store.Move
 	(*TransferRequest)(nil),   // 2: ordex.store.TransferRequest
 	(*TransferReply)(nil),     // 3: ordex.store.TransferReply
 	(*FinishMoveRequest)(nil), // 4: ordex.store.FinishMoveRequest
-	(*MeasureRequest)(nil),    // 5: ordex.store.MeasureRequest
-	(*MeasureReply)(nil),      // 6: ordex.store.MeasureReply
-	(*SpanSize)(nil),          // 7: ordex.store.SpanSize
-	(*LoadReport)(nil),        // 8: ordex.store.LoadReport
-	(*LoadSample)(nil),        // 9: ordex.store.LoadSample
-	(*Outcome)(nil),           // 10: ordex.store.Outcome
+	(*Destination)(nil),       // 5: ordex.store.Destination
+	(*MeasureRequest)(nil),    // 6: ordex.store.MeasureRequest
+	(*MeasureReply)(nil),      // 7: ordex.store.MeasureReply
+	(*SpanSize)(nil),          // 8: ordex.store.SpanSize
+	(*LoadReport)(nil),        // 9: ordex.store.LoadReport
+	(*LoadSample)(nil),        // 10: ordex.store.LoadSample
+	(*Outcome)(nil),           // 11: ordex.store.Outcome
 }
 var file_internal_api_storepb_control_proto_depIdxs = []int32{
 	0,  // 0: ordex.store.Move.spans:type_name -> ordex.store.Span
 	1,  // 1: ordex.store.TransferRequest.move:type_name -> ordex.store.Move
-	10, // 2: ordex.store.TransferReply.source:type_name -> ordex.store.Outcome
-	10, // 3: ordex.store.TransferReply.destination:type_name -> ordex.store.Outcome
+	11, // 2: ordex.store.TransferReply.source:type_name -> ordex.store.Outcome
+	11, // 3: ordex.store.TransferReply.destination:type_name -> ordex.store.Outcome
 	1,  // 4: ordex.store.FinishMoveRequest.move:type_name -> ordex.store.Move
-	0,  // 5: ordex.store.MeasureRequest.spans:type_name -> ordex.store.Span
-	7,  // 6: ordex.store.MeasureReply.sizes:type_name -> ordex.store.SpanSize
-	9,  // 7: ordex.store.LoadReport.samples:type_name -> ordex.store.LoadSample
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	5,  // 5: ordex.store.FinishMoveRequest.destination:type_name -> ordex.store.Destination
+	0,  // 6: ordex.store.MeasureRequest.spans:type_name -> ordex.store.Span
+	8,  // 7: ordex.store.MeasureReply.sizes:type_name -> ordex.store.SpanSize
+	10, // 8: ordex.store.LoadReport.samples:type_name -> ordex.store.LoadSample
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_storepb_control_proto_init() }
@@ -770,7 +847,7 @@ func file_internal_api_storepb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_storepb_control_proto_rawDesc), len(file_internal_api_storepb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -91,6 +91,8 @@ type InspectReply struct {
 	MinRouteVersion uint64 `protobuf:"varint,7,opt,name=min_route_version,json=minRouteVersion,proto3" json:"min_route_version,omitempty"`
 	// dropped_groups is set only for group ID 0.
 	DroppedGroups *DroppedGroups `protobuf:"bytes,8,opt,name=dropped_groups,json=droppedGroups,proto3" json:"dropped_groups,omitempty"`
+	// destinations is that of the GroupState.
+	Destinations  []*Destination `protobuf:"bytes,9,rep,name=destinations,proto3" json:"destinations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,12 +183,21 @@ func (x *InspectReply) GetDroppedGroups() *DroppedGroups {
 	return nil
 }
 
+func (x *InspectReply) GetDestinations() []*Destination {
+	if x != nil {
+		return x.Destinations
+	}
+	return nil
+}
+
 // DroppedGroups lists those that meta had dropped at timestamp.
 type DroppedGroups struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Timestamp     uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	GroupIds      []uint32               `protobuf:"varint,2,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
-	ClusterId     uint64                 `protobuf:"varint,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	GroupIds  []uint32               `protobuf:"varint,2,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	ClusterId uint64                 `protobuf:"varint,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// group_id_bitmap is that of the HeartbeatReply.
+	GroupIdBitmap []byte `protobuf:"bytes,4,opt,name=group_id_bitmap,json=groupIdBitmap,proto3" json:"group_id_bitmap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +251,13 @@ func (x *DroppedGroups) GetClusterId() uint64 {
 		return x.ClusterId
 	}
 	return 0
+}
+
+func (x *DroppedGroups) GetGroupIdBitmap() []byte {
+	if x != nil {
+		return x.GroupIdBitmap
+	}
+	return nil
 }
 
 // RecoverRequest makes a group agree with meta after either has lost log entries.
@@ -320,7 +338,7 @@ const file_internal_api_storepb_recovery_proto_rawDesc = "" +
 	"#internal/api/storepb/recovery.proto\x12\vordex.store\x1a\"internal/api/storepb/control.proto\x1a internal/api/storepb/store.proto\"T\n" +
 	"\x0eInspectRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12'\n" +
-	"\x05spans\x18\x02 \x03(\v2\x11.ordex.store.SpanR\x05spans\"\xf8\x02\n" +
+	"\x05spans\x18\x02 \x03(\v2\x11.ordex.store.SpanR\x05spans\"\xb6\x03\n" +
 	"\fInspectReply\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x14.ordex.store.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12)\n" +
@@ -330,12 +348,14 @@ const file_internal_api_storepb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"first_keys\x18\x06 \x03(\fR\tfirstKeys\x12*\n" +
 	"\x11min_route_version\x18\a \x01(\x04R\x0fminRouteVersion\x12A\n" +
-	"\x0edropped_groups\x18\b \x01(\v2\x1a.ordex.store.DroppedGroupsR\rdroppedGroups\"i\n" +
+	"\x0edropped_groups\x18\b \x01(\v2\x1a.ordex.store.DroppedGroupsR\rdroppedGroups\x12<\n" +
+	"\fdestinations\x18\t \x03(\v2\x18.ordex.store.DestinationR\fdestinations\"\x91\x01\n" +
 	"\rDroppedGroups\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1b\n" +
 	"\tgroup_ids\x18\x02 \x03(\rR\bgroupIds\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x04R\tclusterId\"\xa1\x01\n" +
+	"cluster_id\x18\x03 \x01(\x04R\tclusterId\x12&\n" +
+	"\x0fgroup_id_bitmap\x18\x04 \x01(\fR\rgroupIdBitmap\"\xa1\x01\n" +
 	"\x0eRecoverRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x1e\n" +
@@ -363,18 +383,20 @@ var file_internal_api_storepb_recovery_proto_goTypes = []any{
 	(*Span)(nil),           // 4: ordex.store.Span
 	(*Outcome)(nil),        // 5: ordex.store.Outcome
 	(*Move)(nil),           // 6: ordex.store.Move
+	(*Destination)(nil),    // 7: ordex.store.Destination
 }
 var file_internal_api_storepb_recovery_proto_depIdxs = []int32{
 	4, // 0: ordex.store.InspectRequest.spans:type_name -> ordex.store.Span
 	5, // 1: ordex.store.InspectReply.outcome:type_name -> ordex.store.Outcome
 	6, // 2: ordex.store.InspectReply.unfinished_moves:type_name -> ordex.store.Move
 	2, // 3: ordex.store.InspectReply.dropped_groups:type_name -> ordex.store.DroppedGroups
-	4, // 4: ordex.store.RecoverRequest.unowned_spans:type_name -> ordex.store.Span
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 4: ordex.store.InspectReply.destinations:type_name -> ordex.store.Destination
+	4, // 5: ordex.store.RecoverRequest.unowned_spans:type_name -> ordex.store.Span
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_storepb_recovery_proto_init() }

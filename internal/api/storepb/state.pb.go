@@ -232,8 +232,10 @@ type GroupState struct {
 	CaptureIndex uint64           `protobuf:"varint,61,opt,name=capture_index,json=captureIndex,proto3" json:"capture_index,omitempty"`
 	// recovery_timestamp is that of the last RecoverRequest. From cluster version 4 on.
 	RecoveryTimestamp uint64 `protobuf:"varint,80,opt,name=recovery_timestamp,json=recoveryTimestamp,proto3" json:"recovery_timestamp,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// destinations has the last switched move to each group since then. Only a recovery of meta reads it.
+	Destinations  []*Destination `protobuf:"bytes,81,rep,name=destinations,proto3" json:"destinations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupState) Reset() {
@@ -327,6 +329,13 @@ func (x *GroupState) GetRecoveryTimestamp() uint64 {
 		return x.RecoveryTimestamp
 	}
 	return 0
+}
+
+func (x *GroupState) GetDestinations() []*Destination {
+	if x != nil {
+		return x.Destinations
+	}
+	return nil
 }
 
 // MoveState is an unfinished move from or to a group.
@@ -757,7 +766,7 @@ const file_internal_api_storepb_state_proto_rawDesc = "" +
 	"\x0epeer_addresses\x18( \x03(\tR\rpeerAddresses\"n\n" +
 	"\x15CollectGarbageRequest\x12!\n" +
 	"\fgc_watermark\x18\x01 \x01(\x04R\vgcWatermark\x122\n" +
-	"\x15unpublished_index_ids\x18\x02 \x03(\rR\x13unpublishedIndexIds\"\xa2\x03\n" +
+	"\x15unpublished_index_ids\x18\x02 \x03(\rR\x13unpublishedIndexIds\"\xe0\x03\n" +
 	"\n" +
 	"GroupState\x12*\n" +
 	"\x11min_route_version\x18\x01 \x01(\x04R\x0fminRouteVersion\x12!\n" +
@@ -769,7 +778,8 @@ const file_internal_api_storepb_state_proto_rawDesc = "" +
 	" \x03(\rR\x13unpublishedIndexIds\x126\n" +
 	"\acapture\x18< \x01(\v2\x1c.ordex.store.CaptureSettingsR\acapture\x12#\n" +
 	"\rcapture_index\x18= \x01(\x04R\fcaptureIndex\x12-\n" +
-	"\x12recovery_timestamp\x18P \x01(\x04R\x11recoveryTimestamp\"\xe5\x01\n" +
+	"\x12recovery_timestamp\x18P \x01(\x04R\x11recoveryTimestamp\x12<\n" +
+	"\fdestinations\x18Q \x03(\v2\x18.ordex.store.DestinationR\fdestinations\"\xe5\x01\n" +
 	"\tMoveState\x12%\n" +
 	"\x04move\x18\x01 \x01(\v2\x11.ordex.store.MoveR\x04move\x12\x1b\n" +
 	"\tis_frozen\x18\x02 \x01(\bR\bisFrozen\x12!\n" +
@@ -832,23 +842,25 @@ var file_internal_api_storepb_state_proto_goTypes = []any{
 	(*Move)(nil),                  // 8: ordex.store.Move
 	(*Extent)(nil),                // 9: ordex.store.Extent
 	(*CaptureSettings)(nil),       // 10: ordex.store.CaptureSettings
-	(*Transaction)(nil),           // 11: ordex.store.Transaction
+	(*Destination)(nil),           // 11: ordex.store.Destination
+	(*Transaction)(nil),           // 12: ordex.store.Transaction
 }
 var file_internal_api_storepb_state_proto_depIdxs = []int32{
 	8,  // 0: ordex.store.ImportRequest.move:type_name -> ordex.store.Move
 	9,  // 1: ordex.store.ImportRequest.extents:type_name -> ordex.store.Extent
 	3,  // 2: ordex.store.GroupState.moves:type_name -> ordex.store.MoveState
 	10, // 3: ordex.store.GroupState.capture:type_name -> ordex.store.CaptureSettings
-	8,  // 4: ordex.store.MoveState.move:type_name -> ordex.store.Move
-	11, // 5: ordex.store.SpilledTransaction.transaction:type_name -> ordex.store.Transaction
-	6,  // 6: ordex.store.LogLocksRequest.owners:type_name -> ordex.store.LoggedLocks
-	11, // 7: ordex.store.LoggedLocks.transaction:type_name -> ordex.store.Transaction
-	7,  // 8: ordex.store.LoggedLocks.grants:type_name -> ordex.store.GrantRange
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 4: ordex.store.GroupState.destinations:type_name -> ordex.store.Destination
+	8,  // 5: ordex.store.MoveState.move:type_name -> ordex.store.Move
+	12, // 6: ordex.store.SpilledTransaction.transaction:type_name -> ordex.store.Transaction
+	6,  // 7: ordex.store.LogLocksRequest.owners:type_name -> ordex.store.LoggedLocks
+	12, // 8: ordex.store.LoggedLocks.transaction:type_name -> ordex.store.Transaction
+	7,  // 9: ordex.store.LoggedLocks.grants:type_name -> ordex.store.GrantRange
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_storepb_state_proto_init() }

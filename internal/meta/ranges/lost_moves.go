@@ -7,10 +7,12 @@ import (
 	"maps"
 	"slices"
 
+	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/replication"
 )
 
 // moveSearch derives the owners of keys from the groups that have them, after meta or the groups have lost the steps of moves.
@@ -42,6 +44,15 @@ func advanceSearch(ctx context.Context, cluster Cluster, recovery *metapb.Recove
 	}}
 	groupIDs := slices.DeleteFunc(slices.Clone(recovery.SearchedGroupIds), func(groupID uint32) bool { return view.Topology.GetGroup(groupID).IsDropped })
 	ledIDs := slices.DeleteFunc(slices.Clone(groupIDs), func(groupID uint32) bool { return cluster.GetGroupStatus(groupID).LeaderStoreID == 0 })
+	if recovery.KnownTimestamp != 0 {
+		found, err := search.findUnknownGroups(view.Topology, ledIDs)
+		if err != nil {
+			return err
+		}
+		if len(found) > 0 {
+			return cluster.Propose(ctx, metapb.MethodAdvanceRecovery, &metapb.AdvanceRecoveryCommand{Timestamp: recovery.Timestamp, FoundGroups: found}, nil)
+		}
+	}
 	command := &metapb.AdvanceRecoveryCommand{Timestamp: recovery.Timestamp, EndsSearch: len(ledIDs) == len(groupIDs)}
 	var edits []rangemap.Edit
 	var err error
@@ -55,6 +66,37 @@ func advanceSearch(ctx context.Context, cluster Cluster, recovery *metapb.Recove
 	}
 	command.RangeEdits = rangemap.AppendEdits(nil, edits)
 	return cluster.Propose(ctx, metapb.MethodAdvanceRecovery, command, nil)
+}
+
+// findUnknownGroups returns the groups that have received keys from one of groupIDs and are missing from topology.
+func (s *moveSearch) findUnknownGroups(topology *feed.Topology, groupIDs []uint32) ([]*metapb.Position, error) {
+	positions := DestinationPositions{}
+	for _, groupID := range groupIDs {
+		reply, err := s.inspect(groupID)
+		if err != nil {
+			return nil, err
+		}
+		positions.Add(reply.Destinations)
+	}
+	var found []*metapb.Position
+	for groupID, position := range positions {
+		if topology.GetGroup(groupID) == nil {
+			found = append(found, &metapb.Position{GroupId: groupID, Term: position.Term, Index: position.Index})
+		}
+	}
+	return found, nil
+}
+
+// DestinationPositions has, by group ID, the position that covers the keys which other groups have moved there.
+type DestinationPositions map[uint32]replication.Position
+
+// Add raises the positions to those of destinations.
+func (p DestinationPositions) Add(destinations []*storepb.Destination) {
+	for _, destination := range destinations {
+		if position := (replication.Position{Term: destination.Term, Index: destination.Index}); p[destination.GroupId].Less(position) {
+			p[destination.GroupId] = position
+		}
+	}
 }
 
 // listUnmovedGroups returns those of groupIDs that have given no key away since meta's loss, and have none of another group.

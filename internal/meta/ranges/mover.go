@@ -1,6 +1,7 @@
 package ranges
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/transport"
@@ -188,12 +190,13 @@ func (r *moveRunner) finish(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, finishTimeout)
 	defer cancel()
-	groupIDs := state.ListFinishingGroups(r.cluster.Machine.GetView().Topology, r.move)
+	topology := r.cluster.Machine.GetView().Topology
+	groupIDs := state.ListFinishingGroups(topology, r.move)
 	positions := make([]*metapb.Position, len(groupIDs))
 	var calls errgroup.Group
 	for i, groupID := range groupIDs {
 		calls.Go(func() error {
-			request := &storepb.FinishMoveRequest{GroupId: groupID, Move: r.move, SwitchTimestamp: r.record.SwitchTimestamp}
+			request := &storepb.FinishMoveRequest{GroupId: groupID, Move: r.move, SwitchTimestamp: r.record.SwitchTimestamp, Destination: r.describeDestination(topology)}
 			outcome := &storepb.Outcome{}
 			call := func() error {
 				return r.cluster.callLeader(ctx, groupID, storepb.MethodFinishMove, request, outcome, func() *storepb.Outcome { return outcome })
@@ -211,6 +214,18 @@ func (r *moveRunner) finish(ctx context.Context) error {
 		return err
 	}
 	return r.proposeStep(ctx, metapb.MethodEndMove, positions)
+}
+
+// describeDestination returns nil unless the move has given keys to a group that exists.
+func (r *moveRunner) describeDestination(topology *feed.Topology) *storepb.Destination {
+	group := topology.GetGroup(r.move.DestinationGroupId)
+	if r.record.SwitchTimestamp == 0 || group == nil || group.IsDropped {
+		return nil
+	}
+	position := group.GetRequiredPosition()
+	// No replica reaches the required position of a closed group.
+	position = cmp.Or(r.cluster.Machine.GetRecovery().FindSurvivor(group.Id), position)
+	return &storepb.Destination{GroupId: group.Id, Term: position.Term, Index: position.Index}
 }
 
 func (r *moveRunner) proposeStep(ctx context.Context, method transport.Method, positions []*metapb.Position) error {

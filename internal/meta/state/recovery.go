@@ -12,6 +12,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/rangemap"
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/data/encoding"
@@ -204,6 +205,9 @@ func (s *state) advanceRecovery(request *metapb.AdvanceRecoveryCommand) (*metapb
 		// A dropped index can leave the range map during the search.
 		edits = slices.DeleteFunc(edits, func(edit rangemap.Edit) bool { return s.view.Ranges.GetIndex(encoding.GetIndexID(edit.Start)) == nil })
 	}
+	for _, survivor := range request.FoundGroups {
+		s.addFoundGroup(survivor)
+	}
 	update := &metapb.Update{}
 	if request.EndsSearch && len(s.recovery.SearchedGroupIds) > 0 {
 		s.recovery.SearchedGroupIds, update.RangeEdits = nil, rangemap.AppendEdits(nil, edits)
@@ -225,6 +229,21 @@ func (s *state) advanceRecovery(request *metapb.AdvanceRecoveryCommand) (*metapb
 	}
 	s.publish(update)
 	return &metapb.Empty{}, nil
+}
+
+// addFoundGroup makes the search wait for a group that only lost entries have created. It is assigned to arbitrary stores until
+// those with its replicas return.
+func (s *state) addFoundGroup(survivor *metapb.Position) {
+	if len(s.recovery.SearchedGroupIds) == 0 || s.view.Topology.GetGroup(survivor.GroupId) != nil {
+		return
+	}
+	storeIDs := s.view.Topology.ListGroups()[0].StoreIds
+	s.groupProgress[survivor.GroupId] = &groupProgress{}
+	s.publish(&metapb.Update{Groups: []*replicationpb.GroupRecord{{Id: survivor.GroupId, Version: LostVersionCount, Epoch: survivor.GetEpoch() + LostVersionCount, StoreIds: storeIDs}}})
+	update := &metapb.Update{}
+	s.closeGroup(survivor, update)
+	s.publish(update)
+	s.recovery.SearchedGroupIds = append(s.recovery.SearchedGroupIds, survivor.GroupId)
 }
 
 // GetRecovery returns a copy of the recovery's state, or nil if there has been none.

@@ -166,6 +166,9 @@ func (c *command) finishMove(request *storepb.FinishMoveRequest) *storepb.Outcom
 	if isSource && isSwitched {
 		state.MinRouteVersion = max(state.MinRouteVersion, request.SwitchTimestamp)
 	}
+	if destination := request.Destination; isSource && destination != nil {
+		state.Destinations = append(slices.DeleteFunc(state.Destinations, func(other *storepb.Destination) bool { return other.GroupId == destination.GroupId }), destination)
+	}
 	if isSource && isSwitched || !isSource && !isSwitched && hasBegun {
 		for _, span := range move.Spans {
 			c.clearSpan(span)

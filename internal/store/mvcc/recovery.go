@@ -20,6 +20,7 @@ func (g *Group) Inspect(spans []*storepb.Span, reply *storepb.InspectReply) erro
 	// The group had logged the prepares of all earlier commits before it logged any of these timestamps.
 	reply.NewestTimestamp = max(g.GetNewestTimestamp(), view.GCWatermark, view.MinRouteVersion)
 	reply.ResolvedTimestamp, reply.MinRouteVersion = reply.NewestTimestamp, view.MinRouteVersion
+	reply.Destinations = view.state.Destinations
 	_, transactions := g.ListTransactions()
 	for _, transaction := range transactions {
 		reply.NewestTimestamp = max(reply.NewestTimestamp, transaction.Record.Snapshot)
@@ -59,7 +60,7 @@ func (c *command) recoverGroup(request *storepb.RecoverRequest) *storepb.Outcome
 	}
 	c.raiseWatermark(&storepb.CollectGarbageRequest{GcWatermark: request.Timestamp})
 	state := c.editState()
-	state.RecoveryTimestamp, state.Moves = request.Timestamp, nil
+	state.RecoveryTimestamp, state.Moves, state.Destinations = request.Timestamp, nil, nil
 	state.MinRouteVersion = max(state.MinRouteVersion, request.Timestamp)
 	state.MinActiveMoveId = max(state.MinActiveMoveId, request.MinMoveId)
 	c.deleteRecords(spaceRemainder, appendUint64s(nil, 0), appendUint64s(nil, request.MinMoveId))

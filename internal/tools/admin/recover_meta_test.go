@@ -286,6 +286,46 @@ func TestRecoveryWaitsForReplicasThatMovedToUnknownStores(t *testing.T) {
 	}
 }
 
+func TestRecoveryWaitsForGroupsThatOnlyLostEntriesHaveCreated(t *testing.T) {
+	t.Parallel()
+	for _, areSourcesSilent := range []bool{false, true} {
+		t.Run(fmt.Sprint("areSourcesSilent=", areSourcesSilent), func(t *testing.T) {
+			f := newMetaLossFixture(t, 3)
+			formerStores := slices.Clone(f.cluster.Stores)
+			require.NoError(t, f.Split(t.Context(), "items", 12, nil))
+			f.stopMetaSurvivor()
+			newStores, _ := f.addStores(6)
+			require.NoError(t, f.Scatter(t.Context(), "items", nil))
+			for _, member := range f.cluster.Metas[1:] {
+				member.Pause()
+			}
+			for _, store := range f.cluster.Stores {
+				if areSourcesSilent || slices.Contains(newStores, store) {
+					store.Kill()
+				}
+			}
+			plan, _ := f.loseMetaQuorum()
+			require.NoError(t, f.BeginRecovery(t.Context(), plan))
+			if areSourcesSilent {
+				f.start(formerStores...)
+			}
+			f.waitUntil(func(status *admin.Status) bool { return status.GroupCount > 3 && status.LiveStoreCount == 3 })
+			require.NotEmpty(t, f.planRecovery().UnreachableGroupIDs)
+
+			f.start(newStores...)
+			require.Eventually(t, func() bool {
+				var err error
+				plan, err = f.PlanRecovery(t.Context())
+				return err == nil && len(plan.UnreachableGroupIDs)+len(plan.Groups) == 0
+			}, testTimeout, 100*time.Millisecond)
+			f.runRecovery(plan)
+			f.executeWithRetries("SELECT count(*) FROM items")
+			assert.Equal(t, rowCount, f.queryInteger("SELECT count(note) FROM items"))
+			f.requireConsistent()
+		})
+	}
+}
+
 func TestRecoveryFromBeforeAShrinkOpensTablesWithEmptyRanges(t *testing.T) {
 	f := newMetaLossFixture(t, 6)
 	f.execute("CREATE TABLE orders (id int PRIMARY KEY) WITH (split_count = 24, split_min = 1, split_max = 2400); INSERT INTO orders VALUES (1)")
