@@ -47,6 +47,9 @@ func (c *Client) Recover(ctx context.Context, plan *RecoveryPlan, output io.Writ
 			err = errors.Join(err, fmt.Errorf("group %d is still closed: %s", group.Record.Id, cmp.Or(group.Problem, "a group without a leader may have some of its rows")))
 		}
 	}
+	if len(status.Recovery.Survivors) > 0 && status.Recovery.HasOutdatedCatalog {
+		err = errors.Join(err, errors.New("the replicas may be on stores that joined after meta's last timestamp; start those too, or add --abandon-groups if their disks are lost"))
+	}
 	if err != nil {
 		return fmt.Errorf("the recovery is unfinished; remove the cause and run the command again:\n%w", err)
 	}

@@ -261,8 +261,8 @@ func (p *RecoveryPlan) WriteText(output io.Writer) {
 		fmt.Fprintf(output, ". The highest that a running store has seen is %d.\n", meta.NewestTimestamp)
 		fmt.Fprintln(output, "  Later transactions may be lost, wholly or in part, in any table.")
 		fmt.Fprintln(output, "  Later schema changes and imports are lost, and possibly all rows of the tables that they created or replaced.")
-		fmt.Fprintln(output, "  A table whose rows moved later to stores that do not answer stays unavailable until those return.")
 		fmt.Fprintln(output, "  Values that only such a change permitted are printed, and rounded or set to NULL. If one is in a primary key, its row is deleted.")
+		fmt.Fprintln(output, "  A table whose rows moved later to stores that do not answer stays unavailable until those return.")
 	}
 	for _, loss := range p.Groups {
 		if loss.IsAbandoned {
