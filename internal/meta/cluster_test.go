@@ -1,10 +1,12 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metaclient"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/testing/clustertest"
 )
@@ -25,6 +28,9 @@ type testCluster struct {
 	t       testing.TB
 	configs []Config
 	stops   []func()
+	stores  []*transport.Node
+	// inspection is the reply of every store.
+	inspection atomic.Pointer[storepb.InspectReply]
 }
 
 func reserveAddresses(t testing.TB, count int) (addresses []string) {
@@ -47,12 +53,32 @@ func startTestCluster(t testing.TB, memberCount int, template Config) *testClust
 	return c
 }
 
+// startStore starts a store that has no replica, and answers only inspections.
+func (c *testCluster) startStore(address string) {
+	node, err := transport.NewNode(transport.Config{ListenAddress: address, MetaAddresses: c.configs[0].MetaAddresses})
+	require.NoError(c.t, err)
+	c.t.Cleanup(node.Close)
+	require.NoError(c.t, node.Listen())
+	transport.HandleProto(node, storepb.MethodInspect, func(context.Context, *storepb.InspectRequest) (*storepb.InspectReply, error) {
+		return cmp.Or(c.inspection.Load(), &storepb.InspectReply{}), nil
+	})
+	node.Serve()
+	c.stores = append(c.stores, node)
+}
+
+func (c *testCluster) stopStores() {
+	for _, store := range c.stores {
+		store.Close()
+	}
+}
+
 // registerStores sends heartbeats until meta has created its first groups. One each is not enough,
 // since a new leader forgets the earlier ones.
 func (c *testCluster) registerStores(addresses []string) {
 	client := c.newClient()
 	var heartbeats []*metapb.HeartbeatRequest
 	for i, address := range addresses {
+		c.startStore(address)
 		request := &metapb.RegisterStoreRequest{DiskId: uint64(i + 1), Address: address, Zone: address}
 		reply, err := client.RegisterStore(c.newContext(), request)
 		require.NoError(c.t, err)

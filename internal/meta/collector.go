@@ -36,6 +36,9 @@ type collector struct {
 
 func (c *collector) collect(ctx context.Context, now time.Time) error {
 	l := c.leader
+	if !l.history.isConfirmed.Load() {
+		return nil // Its timestamps could overtake those that a store has seen.
+	}
 	view, counts := l.machine.GetView(), l.machine.GetCounts()
 	c.history.add(now, view.Timestamp)
 	oldestPin, _ := l.gateways.getOldestPin(now)

@@ -5,79 +5,140 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
-	"ordex.invalid/ordex.git/internal/base/wait"
-	"ordex.invalid/ordex.git/internal/meta/state"
+	"ordex.invalid/ordex.git/internal/base/version"
 )
 
-// The members that a recovery has left behind can be a majority, and a gateway that restarts cannot tell them from the new ones.
-// The stores can, since each saves a timestamp of the new history with its list of dropped groups.
+// A majority of meta's members can have a state that a recovery has discarded, or that was restored or copied from a disk snapshot.
+// Neither they nor a gateway that restarts can tell. The stores can, since each saves the timestamp of meta's last reply.
 const (
-	// historyCheckTimeout is how long a new leader serves nothing while it waits for the stores.
+	// historyCheckTimeout is how long a new leader serves nothing while it waits for the stores, which need it to register.
 	historyCheckTimeout = 500 * time.Millisecond
-	historyWitnessCount = 9
+	// historyRetryInterval follows a call to a store that has failed.
+	historyRetryInterval = 200 * time.Millisecond
 )
 
-var errDiscardedHistory = errors.New("this member has a state that 'ordex admin recover' has discarded, and serves nothing; start the recovered members")
+var (
+	errDiscardedHistory = errors.New("meta has a state that 'ordex admin recover' has discarded, or an old copy of its directories, and serves nothing; " +
+		"start the members on their latest directories, or run 'ordex admin recover' if those are lost")
+	errCopiedCluster = errors.New("this is a copy of a running cluster, and serves nothing while it can reach the stores of that one")
+)
 
-// watchHistory returns a context that ends with errDiscardedHistory if a store knows of a later recovery. It returns once enough
-// stores have answered or after historyCheckTimeout, and then goes on asking until they have.
-func (s *server) watchHistory(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	attempted, stopped := make(chan struct{}, 1), make(chan struct{})
+// historyWatch compares the state of one leader with what the stores have seen.
+type historyWatch struct {
+	*server
+	// stop ends the leader's service.
+	stop context.CancelCauseFunc
+	// isConfirmed is false while too few stores have answered. The leader then logs no request of a client, and collects no garbage.
+	isConfirmed atomic.Bool
+	// done is closed once no store is asked any more.
+	done chan struct{}
+}
+
+// watchHistory returns a context that ends with errDiscardedHistory or errCopiedCluster. It returns once most stores have answered
+// or after historyCheckTimeout, and then goes on asking until they have.
+func (s *server) watchHistory(ctx context.Context) (context.Context, *historyWatch) {
+	ctx, stop := context.WithCancelCause(ctx)
+	watch := &historyWatch{server: s, stop: stop, done: make(chan struct{})}
+	watch.isConfirmed.Store(s.machine.GetClusterVersion() < version.Sale)
 	go func() {
-		defer close(stopped)
-		for {
-			isChecked, err := s.checkHistory(ctx)
-			if err != nil {
-				cancel(err)
-			}
-			select {
-			case attempted <- struct{}{}:
-			default:
-			}
-			if isChecked || wait.Sleep(ctx, metapb.HeartbeatInterval) != nil {
-				return
-			}
-		}
+		defer close(watch.done)
+		watch.askStores(ctx)
 	}()
 	select {
-	case <-attempted:
+	case <-watch.done:
 	case <-time.After(historyCheckTimeout):
 	}
-	return ctx, func() {
-		cancel(nil)
-		<-stopped
+	return ctx, watch
+}
+
+// checkTimestamp reports whether meta has a timestamp that a store has seen, and stops the leader if it has lost that.
+func (w *historyWatch) checkTimestamp(ctx context.Context, seen uint64) bool {
+	if seen <= w.machine.GetView().Timestamp {
+		return true
+	}
+	// A deposed leader is behind too.
+	_, err := w.replica.ReadIndex(ctx)
+	own := w.machine.GetView().Timestamp
+	if err == nil && seen > own {
+		w.stop(fmt.Errorf("%w (a store has seen timestamp %d, and meta only %d)", errDiscardedHistory, seen, own))
+	}
+	return seen <= own
+}
+
+// checkReply reports whether a store has answered, and belongs to this leader's history.
+func (w *historyWatch) checkReply(ctx context.Context, reply *storepb.InspectReply) bool {
+	isOwn := func(address string) bool { return slices.Contains(w.config.MetaAddresses, address) }
+	if addresses := reply.GetMetaAddresses(); len(addresses) > 0 && !slices.ContainsFunc(addresses, isOwn) {
+		w.stop(fmt.Errorf("%w (a store follows the meta members %v)", errCopiedCluster, addresses))
+		return false
+	}
+	return reply != nil && w.checkTimestamp(ctx, reply.DroppedGroups.GetTimestamp())
+}
+
+// askStores returns once most stores have answered. A majority of any group confirms the history: no row can be committed with
+// fewer, and a recovery has needed one of them.
+func (w *historyWatch) askStores(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		storeID    uint32
+		isAccepted bool
+	}
+	results, retries := make(chan result), time.NewTicker(historyRetryInterval)
+	defer retries.Stop()
+	isCalled, hasAnswered := map[uint32]bool{}, map[uint32]bool{}
+	hasMajority := func(storeIDs []uint32) bool {
+		return 2*len(slices.DeleteFunc(slices.Clone(storeIDs), func(storeID uint32) bool { return hasAnswered[storeID] })) < len(storeIDs)
+	}
+	for isDue := true; ; {
+		topology := w.machine.GetView().Topology
+		var storeIDs []uint32
+		for _, store := range topology.ListStores() {
+			if store.Replaced || store.Membership == metapb.Membership_MEMBERSHIP_REMOVED {
+				continue
+			}
+			if storeIDs = append(storeIDs, store.Id); isDue && !isCalled[store.Id] {
+				isCalled[store.Id] = true
+				calls.Go(func() {
+					select {
+					case results <- result{store.Id, w.checkReply(ctx, w.inspectReplica(ctx, store.Address, 0))}:
+					case <-ctx.Done():
+					}
+				})
+			}
+		}
+		groups := topology.ListGroups()
+		if len(groups) == 0 || hasMajority(storeIDs) {
+			w.isConfirmed.Store(true)
+			return
+		}
+		if isDue && slices.ContainsFunc(groups, func(group *feed.Group) bool { return hasMajority(group.StoreIds) }) {
+			w.isConfirmed.Store(true)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-retries.C:
+			isDue = true
+		case received := <-results:
+			isDue, isCalled[received.storeID], hasAnswered[received.storeID] = false, received.isAccepted, received.isAccepted
+		}
 	}
 }
 
-// checkHistory asks a sample of the stores, and reports whether most of it has answered.
-func (s *server) checkHistory(ctx context.Context) (isChecked bool, _ error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stores := slices.DeleteFunc(s.machine.GetView().Topology.ListStores(), func(store *metapb.Store) bool {
-		return store.Replaced || store.Membership == metapb.Membership_MEMBERSHIP_REMOVED
-	})
-	witnessCount := min(len(stores), historyWitnessCount)
-	replies := make(chan *storepb.InspectReply, witnessCount)
-	for index := range witnessCount {
-		go func() { replies <- s.inspectReplica(ctx, stores[index*len(stores)/witnessCount].Address, 0) }()
+// registerCurrentStore keeps a store that has restarted from serving an outdated meta.
+func (l *leader) registerCurrentStore(ctx context.Context, request *metapb.RegisterStoreRequest) (*metapb.RegisterStoreReply, error) {
+	if !l.history.checkTimestamp(ctx, request.SeenTimestamp) {
+		return nil, metapb.ErrRetry
 	}
-	answerCount := 0
-	for range witnessCount {
-		reply := <-replies
-		if seen, own := reply.GetDroppedGroups().GetTimestamp(), s.machine.GetView().Timestamp; seen > own+state.LostTimestampCount/2 {
-			return true, fmt.Errorf("%w (a store has seen timestamp %d, and this member only %d)", errDiscardedHistory, seen, own)
-		}
-		if reply != nil {
-			answerCount++
-		}
-		if 2*answerCount > witnessCount {
-			break
-		}
-	}
-	return witnessCount == 0 || 2*answerCount > witnessCount, nil
+	return l.registerStore(ctx, request)
 }

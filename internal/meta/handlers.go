@@ -35,7 +35,7 @@ func (s *server) registerHandlers() {
 	s.node.HandleAsyncCall(metapb.MethodPin, s.handlePin)
 	s.handleInline(metapb.MethodHeartbeat, newSurveyHandler(s, (*storeSurvey).recordHeartbeat, newLeaderHandler(s, (*leader).recordHeartbeat)))
 	s.handleBlocking(metapb.MethodAwaitLeadership, newHandler(s.awaitLeadership))
-	s.handleBlocking(metapb.MethodRegisterStore, newSurveyHandler(s, (*storeSurvey).registerStore, newLeaderHandler(s, (*leader).registerStore)))
+	s.handleBlocking(metapb.MethodRegisterStore, newSurveyHandler(s, (*storeSurvey).registerStore, newLeaderHandler(s, (*leader).registerCurrentStore)))
 	s.handleBlocking(metapb.MethodSetMembership, newLeaderHandler(s, (*leader).setMembership))
 	s.handleBlocking(metapb.MethodAbort, newLeaderHandler(s, (*leader).abort))
 	s.registerLockHandlers()
@@ -112,7 +112,7 @@ func newLeaderHandler[Request any, Pointer message[Request], Reply proto.Message
 // logRequest makes a request a log entry as it is, and answers with the entry's result.
 func (s *server) logRequest(method transport.Method, request []byte, responder transport.Responder) {
 	leader := s.leader.Load()
-	if leader == nil {
+	if leader == nil || !leader.history.isConfirmed.Load() {
 		responder.Reply(metapb.EncodeReply(nil, metapb.ErrRetry))
 		return
 	}

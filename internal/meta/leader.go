@@ -19,6 +19,7 @@ import (
 // leader is the state of one period of leadership.
 type leader struct {
 	*server
+	history    *historyWatch
 	gateways   *gatewayTracker
 	relays     *semaphore.Weighted
 	stores     *storeTracker
@@ -56,26 +57,33 @@ func (s *server) lead(ctx context.Context) error {
 	if err := s.catchUpWithStores(ctx); err != nil {
 		return err
 	}
-	current, stopWatching := s.watchHistory(ctx)
-	defer stopWatching()
+	current, history := s.watchHistory(ctx)
 	if current.Err() == nil {
-		s.runLeaderTasks(current, isFirstLeader)
+		s.runLeaderTasks(current, history, isFirstLeader)
 	}
-	if err := context.Cause(current); errors.Is(err, errDiscardedHistory) {
+	<-history.done
+	switch err := context.Cause(current); {
+	case errors.Is(err, errDiscardedHistory):
 		slog.Error("cannot lead meta", "error", err)
+		s.historyError.Store(&err)
+		defer s.historyError.Store(nil)
 		<-ctx.Done()
+	case errors.Is(err, errCopiedCluster):
+		slog.Error("cannot lead meta", "error", err)
+		// All members may just have moved to other addresses.
+		_ = wait.Sleep(ctx, storeSilenceTimeout)
 	}
 	return nil
 }
 
-func (s *server) runLeaderTasks(ctx context.Context, isFirstLeader bool) {
+func (s *server) runLeaderTasks(ctx context.Context, history *historyWatch, isFirstLeader bool) {
 	now := time.Now()
 	stores := newStoreTracker(now)
 	cluster := ranges.Cluster{
 		Machine: s.machine, Node: s.node, Propose: s.propose,
 		GetGroupStatus: s.supervisor.GetGroupStatus, GetDiskUsage: stores.getDiskUsage, CountFittingRows: stores.countFittingRows,
 	}
-	l := &leader{server: s, gateways: newGatewayTracker(now), relays: semaphore.NewWeighted(maxRelayCount), stores: stores, balancer: ranges.NewBalancer(cluster, s.config.Balancer)}
+	l := &leader{server: s, history: history, gateways: newGatewayTracker(now), relays: semaphore.NewWeighted(maxRelayCount), stores: stores, balancer: ranges.NewBalancer(cluster, s.config.Balancer)}
 	l.gateways.isFirstLeader = isFirstLeader
 	l.lockQueues = lockqueue.New(s.machine.GetStatuses)
 	s.leader.Store(l)

@@ -23,6 +23,7 @@ func TestUpgradeWaitsForEveryNodeAndThenRefusesOldBuilds(t *testing.T) {
 	oldVersions := version.Supported
 	newVersions := version.Range{Oldest: oldVersions.Newest, Newest: oldVersions.Newest + 1}
 	c := startTestCluster(t, 3, Config{})
+	c.stopStores()
 	for index := range c.configs {
 		c.stops[index]()
 		c.configs[index].Versions = newVersions
@@ -114,7 +115,8 @@ func TestUpgradeIgnoresAGatewayThatHasExited(t *testing.T) {
 	// This call ends once meta has seen the close, or has waited for it.
 	_, err := client.ListNodes(c.newContext())
 	require.NoError(t, err)
-	// The stores of this cluster do not run, and they are examined after the gateways.
+	// The stores are examined after the gateways.
+	c.stopStores()
 	_, err = client.UpgradeCluster(c.newContext())
 	require.ErrorContains(t, err, "store ")
 }

@@ -33,6 +33,9 @@ func (s *server) previewMember(ctx context.Context, _ *metapb.Empty) (*metapb.Me
 		Timestamp: view.Timestamp, ClusterVersion: uint32(machine.GetClusterVersion()), IsStandby: view.Catalog.GetSettings().IsStandby,
 		Stores: view.Topology.ListStores(), Recovery: machine.GetRecovery(),
 	}
+	if err := s.historyError.Load(); err != nil {
+		preview.HistoryError = (*err).Error()
+	}
 	for _, group := range view.Topology.ListGroups() {
 		preview.Groups, preview.Required = append(preview.Groups, group.GroupRecord), append(preview.Required, group.GetRequiredPosition())
 	}

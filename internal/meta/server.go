@@ -46,6 +46,8 @@ type server struct {
 	leader atomic.Pointer[leader]
 	// survey replaces leader while meta is behind the stores.
 	survey atomic.Pointer[storeSurvey]
+	// historyError is set while this member leads, and serves nothing since the stores have seen later timestamps.
+	historyError atomic.Pointer[error]
 	// membershipMutex is held from the check of a store's change of membership until its outcome.
 	membershipMutex wait.Mutex
 	// proposalMutex keeps the log in the order of the times that its entries carry.

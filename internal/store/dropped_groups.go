@@ -6,7 +6,6 @@ import (
 	"hash/crc32"
 	"log/slog"
 	"path/filepath"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,10 +15,10 @@ import (
 )
 
 // droppedGroupsFile holds a storepb.DroppedGroups and its checksum. With it, a meta that has lost entries tells a dropped group from
-// a silent one.
+// a silent one, and a meta on old directories learns that it is behind.
 const droppedGroupsFile = "dropped-groups-v1"
 
-// recordDroppedGroups saves each change of the list in meta's replies, until ctx ends.
+// recordDroppedGroups saves the list of each reply of meta with a new timestamp, until ctx ends.
 func (s *server) recordDroppedGroups(ctx context.Context, replies <-chan *metapb.HeartbeatReply) {
 	saved := s.readDroppedGroups()
 	for {
@@ -34,7 +33,7 @@ func (s *server) recordDroppedGroups(ctx context.Context, replies <-chan *metapb
 
 // saveDroppedGroups returns the list in the file. It ignores an older one, which can be of a history that a recovery has discarded.
 func (s *server) saveDroppedGroups(saved *storepb.DroppedGroups, reply *metapb.HeartbeatReply) *storepb.DroppedGroups {
-	if reply.Timestamp <= saved.GetTimestamp() || slices.Equal(reply.DroppedGroupIds, saved.GetGroupIds()) && slices.Equal(reply.GroupIdBitmap, saved.GetGroupIdBitmap()) {
+	if reply.Timestamp <= saved.GetTimestamp() {
 		return saved
 	}
 	next := &storepb.DroppedGroups{Timestamp: reply.Timestamp, GroupIds: reply.DroppedGroupIds, GroupIdBitmap: reply.GroupIdBitmap, ClusterId: s.identity.ClusterID}

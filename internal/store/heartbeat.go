@@ -29,6 +29,11 @@ type groupSize struct {
 	measuredAt time.Time
 }
 
+type metaContact struct {
+	receivedAt      time.Time
+	memberAddresses []string
+}
+
 // runHeartbeats reports to meta and follows its replies, until ctx ends or the store must stop.
 func (s *server) runHeartbeats(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -48,6 +53,7 @@ func (s *server) runHeartbeats(ctx context.Context) error {
 			return err
 		} else {
 			s.followClusterVersion()
+			s.metaContact.Store(&metaContact{time.Now(), reply.Hints.GetMemberAddresses()})
 			s.clusterRowLimits.Store(reply.RowLimits)
 			s.captureSettings.Store(reply.Capture)
 			s.host.FollowInstructions(reply.Instructions)

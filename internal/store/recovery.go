@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"slices"
+	"time"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/transport"
@@ -18,6 +19,9 @@ func (s *server) inspectReplica(_ context.Context, request *storepb.InspectReque
 	reply := &storepb.InspectReply{Outcome: &storepb.Outcome{Code: storepb.Code_CODE_NOT_LEADER}, Zone: s.config.Zone}
 	if request.GroupId == 0 {
 		reply.DroppedGroups = s.readDroppedGroups()
+		if contact := s.metaContact.Load(); contact != nil && time.Since(contact.receivedAt) < 2*heartbeatTimeout {
+			reply.MetaAddresses = contact.memberAddresses
+		}
 	}
 	replica, group := s.host.GetReplica(request.GroupId), s.engine.GetGroup(request.GroupId)
 	if replica == nil || group == nil {

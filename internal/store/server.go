@@ -70,6 +70,8 @@ type server struct {
 	initialCapacityBytes uint64
 	// clusterRowLimits is from the last reply of meta.
 	clusterRowLimits atomic.Pointer[metapb.RowLimits]
+	// metaContact describes the last reply of meta.
+	metaContact atomic.Pointer[metaContact]
 	// captureSettings is from the last reply of meta.
 	captureSettings atomic.Pointer[storepb.CaptureSettings]
 	// spaceTimedOutAt is when a write last waited for disk space in vain.
@@ -241,7 +243,9 @@ func (s *server) register(ctx context.Context) error {
 		s.node.SetClusterID(transport.ClusterID(s.identity.ClusterID))
 	}
 	slog.Info("registering with meta", "meta", s.config.MetaAddresses)
-	reply, err := s.meta.RegisterStore(ctx, &metapb.RegisterStoreRequest{DiskId: s.identity.DiskID, Address: s.node.Address(), Zone: s.config.Zone, StoreId: s.identity.StoreID})
+	reply, err := s.meta.RegisterStore(ctx, &metapb.RegisterStoreRequest{
+		DiskId: s.identity.DiskID, Address: s.node.Address(), Zone: s.config.Zone, StoreId: s.identity.StoreID, SeenTimestamp: s.readDroppedGroups().GetTimestamp(),
+	})
 	s.clusterRowLimits.Store(reply.GetRowLimits())
 	switch {
 	case err != nil:

@@ -11,4 +11,4 @@
   of other groups must continue while stores are down.
 - **Test:** `TestOldMetaMembersServeNothingAfterARecovery`.
 - **Cost:** One round trip to the stores after each election of meta, and 0.5 s if most of them hang, as at a full restart. Old members that reach no
-  store can still acknowledge a schema change to a restarted gateway.
+  store needed [a second fix](old-meta-members-acknowledge-changes-while-stores-are-down.md).

@@ -416,8 +416,10 @@ type MemberPreview struct {
 	Groups         []*replicationpb.GroupRecord `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
 	Required       []*Position                  `protobuf:"bytes,7,rep,name=required,proto3" json:"required,omitempty"`
 	Recovery       *Recovery                    `protobuf:"bytes,8,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// history_error is set by a leader that serves nothing, since the stores have seen later timestamps.
+	HistoryError  string `protobuf:"bytes,9,opt,name=history_error,json=historyError,proto3" json:"history_error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberPreview) Reset() {
@@ -506,6 +508,13 @@ func (x *MemberPreview) GetRecovery() *Recovery {
 	return nil
 }
 
+func (x *MemberPreview) GetHistoryError() string {
+	if x != nil {
+		return x.HistoryError
+	}
+	return ""
+}
+
 var File_internal_api_metapb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_api_metapb_recovery_proto_rawDesc = "" +
@@ -547,7 +556,7 @@ const file_internal_api_metapb_recovery_proto_rawDesc = "" +
 	"\x16has_advanced_sequences\x18\x05 \x01(\bR\x14hasAdvancedSequences\x12,\n" +
 	"\x12verified_table_ids\x18\x06 \x03(\rR\x10verifiedTableIds\x12*\n" +
 	"\x11unmoved_group_ids\x18\a \x03(\rR\x0funmovedGroupIds\x127\n" +
-	"\ffound_groups\x18\b \x03(\v2\x14.ordex.meta.PositionR\vfoundGroups\"\xe6\x02\n" +
+	"\ffound_groups\x18\b \x03(\v2\x14.ordex.meta.PositionR\vfoundGroups\"\x8b\x03\n" +
 	"\rMemberPreview\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12(\n" +
 	"\x10last_commit_time\x18\x02 \x01(\x03R\x0elastCommitTime\x12'\n" +
@@ -557,7 +566,8 @@ const file_internal_api_metapb_recovery_proto_rawDesc = "" +
 	"\x06stores\x18\x05 \x03(\v2\x11.ordex.meta.StoreR\x06stores\x126\n" +
 	"\x06groups\x18\x06 \x03(\v2\x1e.ordex.replication.GroupRecordR\x06groups\x120\n" +
 	"\brequired\x18\a \x03(\v2\x14.ordex.meta.PositionR\brequired\x120\n" +
-	"\brecovery\x18\b \x01(\v2\x14.ordex.meta.RecoveryR\brecoveryB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
+	"\brecovery\x18\b \x01(\v2\x14.ordex.meta.RecoveryR\brecovery\x12#\n" +
+	"\rhistory_error\x18\t \x01(\tR\fhistoryErrorB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
 
 var (
 	file_internal_api_metapb_recovery_proto_rawDescOnce sync.Once

@@ -688,7 +688,9 @@ type RegisterStoreRequest struct {
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Zone    string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	// store_id is the ID that the disk already has, or 0. Only a meta that is behind uses it.
-	StoreId       uint32 `protobuf:"varint,4,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	StoreId uint32 `protobuf:"varint,4,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// seen_timestamp is the highest of meta's that the store has saved.
+	SeenTimestamp uint64 `protobuf:"varint,5,opt,name=seen_timestamp,json=seenTimestamp,proto3" json:"seen_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -747,6 +749,13 @@ func (x *RegisterStoreRequest) GetZone() string {
 func (x *RegisterStoreRequest) GetStoreId() uint32 {
 	if x != nil {
 		return x.StoreId
+	}
+	return 0
+}
+
+func (x *RegisterStoreRequest) GetSeenTimestamp() uint64 {
+	if x != nil {
+		return x.SeenTimestamp
 	}
 	return 0
 }
@@ -2151,12 +2160,13 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\x10member_addresses\x18\x01 \x03(\tR\x0fmemberAddresses\x12\x1d\n" +
 	"\n" +
 	"is_stalled\x18\x02 \x01(\bR\tisStalled\"\a\n" +
-	"\x05Empty\"x\n" +
+	"\x05Empty\"\x9f\x01\n" +
 	"\x14RegisterStoreRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x19\n" +
-	"\bstore_id\x18\x04 \x01(\rR\astoreId\"\xad\x01\n" +
+	"\bstore_id\x18\x04 \x01(\rR\astoreId\x12%\n" +
+	"\x0eseen_timestamp\x18\x05 \x01(\x04R\rseenTimestamp\"\xad\x01\n" +
 	"\x12RegisterStoreReply\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12\x1d\n" +
 	"\n" +

@@ -74,7 +74,7 @@ func (x *InspectRequest) GetSpans() []*Span {
 	return nil
 }
 
-// InspectReply has only outcome, zone and dropped_groups if the store lacks the replica.
+// InspectReply has only outcome, zone and the fields for group ID 0 if the store lacks the replica.
 type InspectReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// outcome has the applied position, and is CODE_OK only from the leader.
@@ -92,7 +92,9 @@ type InspectReply struct {
 	// dropped_groups is set only for group ID 0.
 	DroppedGroups *DroppedGroups `protobuf:"bytes,8,opt,name=dropped_groups,json=droppedGroups,proto3" json:"dropped_groups,omitempty"`
 	// destinations is that of the GroupState.
-	Destinations  []*Destination `protobuf:"bytes,9,rep,name=destinations,proto3" json:"destinations,omitempty"`
+	Destinations []*Destination `protobuf:"bytes,9,rep,name=destinations,proto3" json:"destinations,omitempty"`
+	// meta_addresses has the members of the meta that answers the store's heartbeats, if any does. It is set only for group ID 0.
+	MetaAddresses []string `protobuf:"bytes,10,rep,name=meta_addresses,json=metaAddresses,proto3" json:"meta_addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +188,13 @@ func (x *InspectReply) GetDroppedGroups() *DroppedGroups {
 func (x *InspectReply) GetDestinations() []*Destination {
 	if x != nil {
 		return x.Destinations
+	}
+	return nil
+}
+
+func (x *InspectReply) GetMetaAddresses() []string {
+	if x != nil {
+		return x.MetaAddresses
 	}
 	return nil
 }
@@ -338,7 +347,7 @@ const file_internal_api_storepb_recovery_proto_rawDesc = "" +
 	"#internal/api/storepb/recovery.proto\x12\vordex.store\x1a\"internal/api/storepb/control.proto\x1a internal/api/storepb/store.proto\"T\n" +
 	"\x0eInspectRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12'\n" +
-	"\x05spans\x18\x02 \x03(\v2\x11.ordex.store.SpanR\x05spans\"\xb6\x03\n" +
+	"\x05spans\x18\x02 \x03(\v2\x11.ordex.store.SpanR\x05spans\"\xdd\x03\n" +
 	"\fInspectReply\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x14.ordex.store.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12)\n" +
@@ -349,7 +358,9 @@ const file_internal_api_storepb_recovery_proto_rawDesc = "" +
 	"first_keys\x18\x06 \x03(\fR\tfirstKeys\x12*\n" +
 	"\x11min_route_version\x18\a \x01(\x04R\x0fminRouteVersion\x12A\n" +
 	"\x0edropped_groups\x18\b \x01(\v2\x1a.ordex.store.DroppedGroupsR\rdroppedGroups\x12<\n" +
-	"\fdestinations\x18\t \x03(\v2\x18.ordex.store.DestinationR\fdestinations\"\x91\x01\n" +
+	"\fdestinations\x18\t \x03(\v2\x18.ordex.store.DestinationR\fdestinations\x12%\n" +
+	"\x0emeta_addresses\x18\n" +
+	" \x03(\tR\rmetaAddresses\"\x91\x01\n" +
 	"\rDroppedGroups\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1b\n" +
 	"\tgroup_ids\x18\x02 \x03(\rR\bgroupIds\x12\x1d\n" +

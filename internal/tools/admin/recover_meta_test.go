@@ -376,15 +376,47 @@ func TestOldMetaMembersServeNothingAfterARecovery(t *testing.T) {
 	require.Error(t, err)
 }
 
+func TestMetaOnOldCopiesOfItsDirectoriesWaitsForARecovery(t *testing.T) {
+	f := newFixtureWith(t, cluster.Options{MetaCount: 1, Flags: map[cluster.Role][]string{cluster.RoleMeta: {"--disable-balancer"}}})
+	member, copyPath := f.cluster.Metas[0], filepath.Join(t.TempDir(), "copy")
+	member.Kill()
+	require.NoError(t, os.CopyFS(copyPath, os.DirFS(member.DataDirectory)))
+	f.start(member)
+	for range 100 {
+		f.executeWithRetries("UPDATE items SET owner = -1 WHERE id = 0")
+	}
+	timestamp := f.getStatus().Timestamp
+	f.waitForSavedLists(f.cluster.Stores, func(saved *storepb.DroppedGroups) bool { return saved.Timestamp >= timestamp })
+	for _, store := range f.cluster.Stores {
+		store.Kill()
+	}
+	f.replaceDirectory(member, copyPath)
+	f.start(append(f.cluster.Stores, member)...)
+
+	var plan *admin.RecoveryPlan
+	require.Eventually(t, func() bool {
+		plan, _ = f.PlanRecovery(t.Context())
+		return plan != nil && plan.Meta != nil
+	}, testTimeout, 100*time.Millisecond)
+	f.runRecovery(plan)
+	f.executeWithRetries("SELECT count(*) FROM items")
+	assert.Equal(t, -1, f.queryInteger("SELECT owner FROM items WHERE id = 0"))
+	f.requireIntact()
+}
+
 // waitForDroppedGroups returns once each of stores has saved a list of groupCount dropped groups.
 func (f *fixture) waitForDroppedGroups(stores []*cluster.Process, groupCount int) {
+	f.waitForSavedLists(stores, func(saved *storepb.DroppedGroups) bool { return len(saved.GroupIds) == groupCount })
+}
+
+func (f *fixture) waitForSavedLists(stores []*cluster.Process, condition func(*storepb.DroppedGroups) bool) {
 	for _, store := range stores {
 		require.EventuallyWithT(f.t, func(t *assert.CollectT) {
 			data, err := os.ReadFile(filepath.Join(store.DataDirectory, "dropped-groups-v1"))
 			require.NoError(t, err)
 			dropped := &storepb.DroppedGroups{}
 			require.NoError(t, proto.Unmarshal(data[:len(data)-crc32.Size], dropped))
-			require.Len(t, dropped.GroupIds, groupCount)
+			require.True(t, condition(dropped), "%v", dropped)
 		}, testTimeout, 100*time.Millisecond)
 	}
 }

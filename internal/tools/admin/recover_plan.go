@@ -48,6 +48,7 @@ type MetaLoss struct {
 
 	lastCommitTime int64
 	survey         replication.MetaSurvey
+	cause          error
 }
 
 // GroupLoss describes the replica from which a group would continue.
@@ -94,9 +95,13 @@ func (c *Client) PlanRecovery(ctx context.Context) (*RecoveryPlan, error) {
 		isLost := err == nil && survey.CheckAvailability() != nil
 		switch elapsed := time.Since(startTime); {
 		case isLost && elapsed > metaLossDelay:
-			return c.planMetaRecovery(ctx, survey)
+			return c.planMetaRecovery(ctx, survey, survey.CheckAvailability())
 		case !isLost && (c.hasMetaLeader(ctx) || elapsed > metaTimeout):
 			return c.planGroupRecovery(ctx)
+		case !isLost && err == nil:
+			if cause := c.findHistoryError(ctx); cause != nil {
+				return c.planMetaRecovery(ctx, survey, cause)
+			}
 		}
 		if err := wait.Sleep(ctx, pollInterval); err != nil {
 			return nil, err
@@ -111,6 +116,27 @@ func (c *Client) hasMetaLeader(ctx context.Context) bool {
 	return err == nil
 }
 
+// findHistoryError returns why the leader of meta's majority serves nothing, if the stores are ahead of it.
+func (c *Client) findHistoryError(ctx context.Context) error {
+	var calls errgroup.Group
+	for _, address := range c.node.Config().MetaAddresses {
+		calls.Go(func() error {
+			if preview, _ := c.previewMember(ctx, address); preview.HistoryError != "" {
+				return errors.New(preview.HistoryError)
+			}
+			return nil
+		})
+	}
+	return calls.Wait()
+}
+
+func (c *Client) previewMember(ctx context.Context, address string) (*metapb.MemberPreview, error) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	preview := &metapb.MemberPreview{}
+	return preview, c.node.GetPeer(address, transport.ClassControl).CallProto(ctx, metapb.MethodPreviewMember, &metapb.Empty{}, preview)
+}
+
 func checkRecoverable(clusterVersion version.Cluster, isStandby bool) error {
 	if clusterVersion < version.Sale {
 		return fmt.Errorf("a recovery needs cluster version %d, but the cluster has version %d", version.Sale, clusterVersion)
@@ -121,15 +147,13 @@ func checkRecoverable(clusterVersion version.Cluster, isStandby bool) error {
 	return nil
 }
 
-func (c *Client) planMetaRecovery(ctx context.Context, survey replication.MetaSurvey) (*RecoveryPlan, error) {
+func (c *Client) planMetaRecovery(ctx context.Context, survey replication.MetaSurvey, cause error) (*RecoveryPlan, error) {
 	survivor, err := survey.FindSurvivor()
 	if err != nil {
 		return nil, err
 	}
-	callContext, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
-	preview := &metapb.MemberPreview{}
-	if err := c.node.GetPeer(survivor.Address, transport.ClassControl).CallProto(callContext, metapb.MethodPreviewMember, &metapb.Empty{}, preview); err != nil {
+	preview, err := c.previewMember(ctx, survivor.Address)
+	if err != nil {
 		return nil, fmt.Errorf("read the state of meta member %s: %w", survivor.Address, err)
 	}
 	view := feed.NewView()
@@ -137,7 +161,7 @@ func (c *Client) planMetaRecovery(ctx context.Context, survey replication.MetaSu
 	if err := errors.Join(err, checkRecoverable(version.Cluster(preview.ClusterVersion), preview.IsStandby)); err != nil {
 		return nil, err
 	}
-	plan := &RecoveryPlan{Meta: &MetaLoss{Address: survivor.Address, Timestamp: preview.Timestamp, lastCommitTime: preview.LastCommitTime, survey: survey}}
+	plan := &RecoveryPlan{Meta: &MetaLoss{Address: survivor.Address, Timestamp: preview.Timestamp, lastCommitTime: preview.LastCommitTime, survey: survey, cause: cause}}
 	return plan, c.inspectGroups(ctx, plan, &view, preview.Recovery)
 }
 
@@ -254,7 +278,7 @@ func (c *Client) inspectSurvivor(ctx context.Context, view *feed.View, loss *Gro
 // WriteText writes what the plan would lose.
 func (p *RecoveryPlan) WriteText(output io.Writer) {
 	if meta := p.Meta; meta != nil {
-		fmt.Fprintf(output, "%v.\nMeta would continue from %s, whose last timestamp is %d", meta.survey.CheckAvailability(), meta.Address, meta.Timestamp)
+		fmt.Fprintf(output, "%v.\nMeta would continue from %s, whose last timestamp is %d", meta.cause, meta.Address, meta.Timestamp)
 		if meta.lastCommitTime != 0 {
 			fmt.Fprintf(output, " (%s)", time.UnixMicro(meta.lastCommitTime).UTC().Format(time.RFC3339))
 		}
