@@ -31,7 +31,7 @@ func (s *server) previewMember(ctx context.Context, _ *metapb.Empty) (*metapb.Me
 	view := machine.GetView()
 	preview := &metapb.MemberPreview{
 		Timestamp: view.Timestamp, ClusterVersion: uint32(machine.GetClusterVersion()), IsStandby: view.Catalog.GetSettings().IsStandby,
-		Stores: view.Topology.ListStores(), Recovery: machine.GetRecovery(),
+		Stores: view.Topology.ListStores(), Recovery: machine.GetRecovery(), ReplacedTables: machine.ListReplacedTables(),
 	}
 	if err := s.historyError.Load(); err != nil {
 		preview.HistoryError = (*err).Error()
@@ -79,7 +79,7 @@ func (l *leader) beginRecovery(ctx context.Context, request *metapb.BeginRecover
 	}
 	inspections.Wait()
 	confirmed = slices.DeleteFunc(confirmed, func(loss *metapb.GroupLoss) bool { return loss == nil })
-	if err := l.propose(ctx, metapb.MethodBeginRecovery, &metapb.BeginRecoveryCommand{Losses: confirmed}, nil); err != nil {
+	if err := l.propose(ctx, metapb.MethodBeginRecovery, &metapb.BeginRecoveryCommand{Losses: confirmed, KeptTables: request.KeptTables}, nil); err != nil {
 		return nil, err
 	}
 	for _, loss := range confirmed {

@@ -8,4 +8,4 @@
 - **Rejected:** Keeping the survivor's old index: meta has forgotten its descriptor, and never stores the `USING` expression that would convert its
   rows.
 - **Test:** `TestRecoverContinuesFromALaggingStore`.
-- **Cost:** The old rows are still lost with `--confirm`.
+- **Cost:** None. [A second fix](group-recovery-loses-old-rows-of-rewritten-table.md) keeps the old rows.

@@ -1117,6 +1117,8 @@ type Checkpoint struct {
 	LastMoveId         uint64            `protobuf:"varint,11,opt,name=last_move_id,json=lastMoveId,proto3" json:"last_move_id,omitempty"`
 	CompletedMoveCount uint64            `protobuf:"varint,12,opt,name=completed_move_count,json=completedMoveCount,proto3" json:"completed_move_count,omitempty"`
 	PlacedRangeCount   uint64            `protobuf:"varint,13,opt,name=placed_range_count,json=placedRangeCount,proto3" json:"placed_range_count,omitempty"`
+	// replaced_tables is in the order of the rewrites. From cluster version 5 on.
+	ReplacedTables []*ReplacedTable `protobuf:"bytes,81,rep,name=replaced_tables,json=replacedTables,proto3" json:"replaced_tables,omitempty"`
 	// range_floors maps an index ID to the range count below which nothing merges automatically.
 	RangeFloors map[uint32]uint64 `protobuf:"bytes,14,rep,name=range_floors,json=rangeFloors,proto3" json:"range_floors,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// last_writes maps a table ID to the timestamp of the last commit that used the table.
@@ -1262,6 +1264,13 @@ func (x *Checkpoint) GetPlacedRangeCount() uint64 {
 		return x.PlacedRangeCount
 	}
 	return 0
+}
+
+func (x *Checkpoint) GetReplacedTables() []*ReplacedTable {
+	if x != nil {
+		return x.ReplacedTables
+	}
+	return nil
 }
 
 func (x *Checkpoint) GetRangeFloors() map[uint32]uint64 {
@@ -1485,7 +1494,7 @@ const file_internal_api_metapb_log_proto_rawDesc = "" +
 	"\boutcomes\x18\x03 \x03(\x0e2\x13.ordex.meta.OutcomeR\boutcomes\x12!\n" +
 	"\fgroup_counts\x18\x04 \x03(\rR\vgroupCounts\x12\x1b\n" +
 	"\tgroup_ids\x18\x05 \x03(\rR\bgroupIds\x12$\n" +
-	"\x0eis_short_lived\x18\x06 \x03(\bR\fisShortLived\"\xe6\r\n" +
+	"\x0eis_short_lived\x18\x06 \x03(\bR\fisShortLived\"\xaa\x0e\n" +
 	"\n" +
 	"Checkpoint\x12.\n" +
 	"\aapplied\x18\x01 \x01(\v2\x14.ordex.meta.PositionR\aapplied\x12\x1d\n" +
@@ -1504,7 +1513,8 @@ const file_internal_api_metapb_log_proto_rawDesc = "" +
 	"\flast_move_id\x18\v \x01(\x04R\n" +
 	"lastMoveId\x120\n" +
 	"\x14completed_move_count\x18\f \x01(\x04R\x12completedMoveCount\x12,\n" +
-	"\x12placed_range_count\x18\r \x01(\x04R\x10placedRangeCount\x12J\n" +
+	"\x12placed_range_count\x18\r \x01(\x04R\x10placedRangeCount\x12B\n" +
+	"\x0freplaced_tables\x18Q \x03(\v2\x19.ordex.meta.ReplacedTableR\x0ereplacedTables\x12J\n" +
 	"\frange_floors\x18\x0e \x03(\v2'.ordex.meta.Checkpoint.RangeFloorsEntryR\vrangeFloors\x12G\n" +
 	"\vlast_writes\x18\x0f \x03(\v2&.ordex.meta.Checkpoint.LastWritesEntryR\n" +
 	"lastWrites\x12@\n" +
@@ -1590,13 +1600,14 @@ var file_internal_api_metapb_log_proto_goTypes = []any{
 	(Membership)(0),                   // 30: ordex.meta.Membership
 	(*storepb.Move)(nil),              // 31: ordex.store.Move
 	(Outcome)(0),                      // 32: ordex.meta.Outcome
-	(*AdvisoryTable)(nil),             // 33: ordex.meta.AdvisoryTable
-	(*ObjectLockTable)(nil),           // 34: ordex.meta.ObjectLockTable
-	(*JobRecord)(nil),                 // 35: ordex.meta.JobRecord
-	(*ChangeLog)(nil),                 // 36: ordex.meta.ChangeLog
-	(*History)(nil),                   // 37: ordex.meta.History
-	(*Recovery)(nil),                  // 38: ordex.meta.Recovery
-	(*IndexAccess)(nil),               // 39: ordex.meta.IndexAccess
+	(*ReplacedTable)(nil),             // 33: ordex.meta.ReplacedTable
+	(*AdvisoryTable)(nil),             // 34: ordex.meta.AdvisoryTable
+	(*ObjectLockTable)(nil),           // 35: ordex.meta.ObjectLockTable
+	(*JobRecord)(nil),                 // 36: ordex.meta.JobRecord
+	(*ChangeLog)(nil),                 // 37: ordex.meta.ChangeLog
+	(*History)(nil),                   // 38: ordex.meta.History
+	(*Recovery)(nil),                  // 39: ordex.meta.Recovery
+	(*IndexAccess)(nil),               // 40: ordex.meta.IndexAccess
 }
 var file_internal_api_metapb_log_proto_depIdxs = []int32{
 	24, // 0: ordex.meta.Update.groups:type_name -> ordex.replication.GroupRecord
@@ -1624,21 +1635,22 @@ var file_internal_api_metapb_log_proto_depIdxs = []int32{
 	15, // 22: ordex.meta.Checkpoint.group_progress:type_name -> ordex.meta.GroupProgress
 	21, // 23: ordex.meta.Checkpoint.dropped_indexes:type_name -> ordex.meta.Checkpoint.DroppedIndexesEntry
 	7,  // 24: ordex.meta.Checkpoint.moves:type_name -> ordex.meta.MoveRecord
-	22, // 25: ordex.meta.Checkpoint.range_floors:type_name -> ordex.meta.Checkpoint.RangeFloorsEntry
-	23, // 26: ordex.meta.Checkpoint.last_writes:type_name -> ordex.meta.Checkpoint.LastWritesEntry
-	33, // 27: ordex.meta.Checkpoint.advisory_locks:type_name -> ordex.meta.AdvisoryTable
-	34, // 28: ordex.meta.Checkpoint.object_locks:type_name -> ordex.meta.ObjectLockTable
-	35, // 29: ordex.meta.Checkpoint.jobs:type_name -> ordex.meta.JobRecord
-	36, // 30: ordex.meta.Checkpoint.change_log:type_name -> ordex.meta.ChangeLog
-	37, // 31: ordex.meta.Checkpoint.history:type_name -> ordex.meta.History
-	18, // 32: ordex.meta.Checkpoint.serializable_writes:type_name -> ordex.meta.SerializableWrite
-	38, // 33: ordex.meta.Checkpoint.recovery:type_name -> ordex.meta.Recovery
-	39, // 34: ordex.meta.SerializableWrite.keys:type_name -> ordex.meta.IndexAccess
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	33, // 25: ordex.meta.Checkpoint.replaced_tables:type_name -> ordex.meta.ReplacedTable
+	22, // 26: ordex.meta.Checkpoint.range_floors:type_name -> ordex.meta.Checkpoint.RangeFloorsEntry
+	23, // 27: ordex.meta.Checkpoint.last_writes:type_name -> ordex.meta.Checkpoint.LastWritesEntry
+	34, // 28: ordex.meta.Checkpoint.advisory_locks:type_name -> ordex.meta.AdvisoryTable
+	35, // 29: ordex.meta.Checkpoint.object_locks:type_name -> ordex.meta.ObjectLockTable
+	36, // 30: ordex.meta.Checkpoint.jobs:type_name -> ordex.meta.JobRecord
+	37, // 31: ordex.meta.Checkpoint.change_log:type_name -> ordex.meta.ChangeLog
+	38, // 32: ordex.meta.Checkpoint.history:type_name -> ordex.meta.History
+	18, // 33: ordex.meta.Checkpoint.serializable_writes:type_name -> ordex.meta.SerializableWrite
+	39, // 34: ordex.meta.Checkpoint.recovery:type_name -> ordex.meta.Recovery
+	40, // 35: ordex.meta.SerializableWrite.keys:type_name -> ordex.meta.IndexAccess
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_log_proto_init() }

@@ -704,6 +704,8 @@ type TableChange struct {
 	RequiresNoWrites bool `protobuf:"varint,4,opt,name=requires_no_writes,json=requiresNoWrites,proto3" json:"requires_no_writes,omitempty"`
 	// scan_timestamp, if it is later, replaces that snapshot.
 	ScanTimestamp uint64 `protobuf:"varint,5,opt,name=scan_timestamp,json=scanTimestamp,proto3" json:"scan_timestamp,omitempty"`
+	// is_rewrite means that a new primary index has the rows of the previous one. Meta ignores it before cluster version 5.
+	IsRewrite     bool `protobuf:"varint,6,opt,name=is_rewrite,json=isRewrite,proto3" json:"is_rewrite,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -773,6 +775,66 @@ func (x *TableChange) GetScanTimestamp() uint64 {
 	return 0
 }
 
+func (x *TableChange) GetIsRewrite() bool {
+	if x != nil {
+		return x.IsRewrite
+	}
+	return false
+}
+
+// ReplacedTable is the version of a table that a rewrite has replaced at timestamp. A lagging replica can have only its rows.
+type ReplacedTable struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         *Table                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Timestamp     uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplacedTable) Reset() {
+	*x = ReplacedTable{}
+	mi := &file_internal_api_metapb_records_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplacedTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplacedTable) ProtoMessage() {}
+
+func (x *ReplacedTable) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_records_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplacedTable.ProtoReflect.Descriptor instead.
+func (*ReplacedTable) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReplacedTable) GetTable() *Table {
+	if x != nil {
+		return x.Table
+	}
+	return nil
+}
+
+func (x *ReplacedTable) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 // CatalogChange is an atomic compare-and-set of tables.
 type CatalogChange struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -801,7 +863,7 @@ type CatalogChange struct {
 
 func (x *CatalogChange) Reset() {
 	*x = CatalogChange{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[6]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +875,7 @@ func (x *CatalogChange) String() string {
 func (*CatalogChange) ProtoMessage() {}
 
 func (x *CatalogChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[6]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +888,7 @@ func (x *CatalogChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogChange.ProtoReflect.Descriptor instead.
 func (*CatalogChange) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{6}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CatalogChange) GetTables() []*TableChange {
@@ -916,7 +978,7 @@ type WriteBarrierChange struct {
 
 func (x *WriteBarrierChange) Reset() {
 	*x = WriteBarrierChange{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[7]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +990,7 @@ func (x *WriteBarrierChange) String() string {
 func (*WriteBarrierChange) ProtoMessage() {}
 
 func (x *WriteBarrierChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[7]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1003,7 @@ func (x *WriteBarrierChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBarrierChange.ProtoReflect.Descriptor instead.
 func (*WriteBarrierChange) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WriteBarrierChange) GetTableId() uint32 {
@@ -992,7 +1054,7 @@ type DatabaseSettings struct {
 
 func (x *DatabaseSettings) Reset() {
 	*x = DatabaseSettings{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[8]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1066,7 @@ func (x *DatabaseSettings) String() string {
 func (*DatabaseSettings) ProtoMessage() {}
 
 func (x *DatabaseSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[8]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1079,7 @@ func (x *DatabaseSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatabaseSettings.ProtoReflect.Descriptor instead.
 func (*DatabaseSettings) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{8}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DatabaseSettings) GetVersion() uint64 {
@@ -1053,7 +1115,7 @@ type TransactionRef struct {
 
 func (x *TransactionRef) Reset() {
 	*x = TransactionRef{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[9]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1127,7 @@ func (x *TransactionRef) String() string {
 func (*TransactionRef) ProtoMessage() {}
 
 func (x *TransactionRef) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[9]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1140,7 @@ func (x *TransactionRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRef.ProtoReflect.Descriptor instead.
 func (*TransactionRef) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{9}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TransactionRef) GetId() uint64 {
@@ -1112,7 +1174,7 @@ type TableVersion struct {
 
 func (x *TableVersion) Reset() {
 	*x = TableVersion{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[10]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1186,7 @@ func (x *TableVersion) String() string {
 func (*TableVersion) ProtoMessage() {}
 
 func (x *TableVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[10]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1199,7 @@ func (x *TableVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableVersion.ProtoReflect.Descriptor instead.
 func (*TableVersion) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{10}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TableVersion) GetTableId() uint32 {
@@ -1166,7 +1228,7 @@ type Precondition struct {
 
 func (x *Precondition) Reset() {
 	*x = Precondition{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[11]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1240,7 @@ func (x *Precondition) String() string {
 func (*Precondition) ProtoMessage() {}
 
 func (x *Precondition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[11]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1253,7 @@ func (x *Precondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Precondition.ProtoReflect.Descriptor instead.
 func (*Precondition) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{11}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Precondition) GetKind() PreconditionKind {
@@ -1241,7 +1303,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[12]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1315,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[12]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1328,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{12}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Commit) GetTransaction() *TransactionRef {
@@ -1358,7 +1420,7 @@ type SerializableAccess struct {
 
 func (x *SerializableAccess) Reset() {
 	*x = SerializableAccess{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[13]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1432,7 @@ func (x *SerializableAccess) String() string {
 func (*SerializableAccess) ProtoMessage() {}
 
 func (x *SerializableAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[13]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1445,7 @@ func (x *SerializableAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SerializableAccess.ProtoReflect.Descriptor instead.
 func (*SerializableAccess) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{13}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SerializableAccess) GetReadTimestamp() uint64 {
@@ -1421,7 +1483,7 @@ type IndexAccess struct {
 
 func (x *IndexAccess) Reset() {
 	*x = IndexAccess{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[14]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1495,7 @@ func (x *IndexAccess) String() string {
 func (*IndexAccess) ProtoMessage() {}
 
 func (x *IndexAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[14]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1508,7 @@ func (x *IndexAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexAccess.ProtoReflect.Descriptor instead.
 func (*IndexAccess) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{14}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IndexAccess) GetIndexId() uint32 {
@@ -1481,7 +1543,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[15]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1555,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[15]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1568,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{15}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CommitResult) GetOutcome() Outcome {
@@ -1540,7 +1602,7 @@ type TransactionStatus struct {
 
 func (x *TransactionStatus) Reset() {
 	*x = TransactionStatus{}
-	mi := &file_internal_api_metapb_records_proto_msgTypes[16]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1614,7 @@ func (x *TransactionStatus) String() string {
 func (*TransactionStatus) ProtoMessage() {}
 
 func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_records_proto_msgTypes[16]
+	mi := &file_internal_api_metapb_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1627,7 @@ func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionStatus.ProtoReflect.Descriptor instead.
 func (*TransactionStatus) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{16}
+	return file_internal_api_metapb_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TransactionStatus) GetDecision() Decision {
@@ -1622,13 +1684,18 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12%\n" +
 	"\x0eadmits_writers\x18\x03 \x01(\bR\radmitsWriters\x12,\n" +
-	"\x12pauses_all_writers\x18\x04 \x01(\bR\x10pausesAllWriters\"\xd1\x01\n" +
+	"\x12pauses_all_writers\x18\x04 \x01(\bR\x10pausesAllWriters\"\xf0\x01\n" +
 	"\vTableChange\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12)\n" +
 	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\x12'\n" +
 	"\x05table\x18\x03 \x01(\v2\x11.ordex.meta.TableR\x05table\x12,\n" +
 	"\x12requires_no_writes\x18\x04 \x01(\bR\x10requiresNoWrites\x12%\n" +
-	"\x0escan_timestamp\x18\x05 \x01(\x04R\rscanTimestamp\"\xf8\x04\n" +
+	"\x0escan_timestamp\x18\x05 \x01(\x04R\rscanTimestamp\x12\x1d\n" +
+	"\n" +
+	"is_rewrite\x18\x06 \x01(\bR\tisRewrite\"V\n" +
+	"\rReplacedTable\x12'\n" +
+	"\x05table\x18\x01 \x01(\v2\x11.ordex.meta.TableR\x05table\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xf8\x04\n" +
 	"\rCatalogChange\x12/\n" +
 	"\x06tables\x18\x01 \x03(\v2\x17.ordex.meta.TableChangeR\x06tables\x12\x1d\n" +
 	"\n" +
@@ -1746,7 +1813,7 @@ func file_internal_api_metapb_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_api_metapb_records_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_api_metapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_api_metapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_api_metapb_records_proto_goTypes = []any{
 	(Membership)(0),            // 0: ordex.meta.Membership
 	(PreconditionKind)(0),      // 1: ordex.meta.PreconditionKind
@@ -1758,49 +1825,51 @@ var file_internal_api_metapb_records_proto_goTypes = []any{
 	(*Table)(nil),              // 7: ordex.meta.Table
 	(*WriteBarrier)(nil),       // 8: ordex.meta.WriteBarrier
 	(*TableChange)(nil),        // 9: ordex.meta.TableChange
-	(*CatalogChange)(nil),      // 10: ordex.meta.CatalogChange
-	(*WriteBarrierChange)(nil), // 11: ordex.meta.WriteBarrierChange
-	(*DatabaseSettings)(nil),   // 12: ordex.meta.DatabaseSettings
-	(*TransactionRef)(nil),     // 13: ordex.meta.TransactionRef
-	(*TableVersion)(nil),       // 14: ordex.meta.TableVersion
-	(*Precondition)(nil),       // 15: ordex.meta.Precondition
-	(*Commit)(nil),             // 16: ordex.meta.Commit
-	(*SerializableAccess)(nil), // 17: ordex.meta.SerializableAccess
-	(*IndexAccess)(nil),        // 18: ordex.meta.IndexAccess
-	(*CommitResult)(nil),       // 19: ordex.meta.CommitResult
-	(*TransactionStatus)(nil),  // 20: ordex.meta.TransactionStatus
-	nil,                        // 21: ordex.meta.CatalogChange.RetiredCountersEntry
-	nil,                        // 22: ordex.meta.DatabaseSettings.ValuesEntry
-	(*AdvisoryVersion)(nil),    // 23: ordex.meta.AdvisoryVersion
+	(*ReplacedTable)(nil),      // 10: ordex.meta.ReplacedTable
+	(*CatalogChange)(nil),      // 11: ordex.meta.CatalogChange
+	(*WriteBarrierChange)(nil), // 12: ordex.meta.WriteBarrierChange
+	(*DatabaseSettings)(nil),   // 13: ordex.meta.DatabaseSettings
+	(*TransactionRef)(nil),     // 14: ordex.meta.TransactionRef
+	(*TableVersion)(nil),       // 15: ordex.meta.TableVersion
+	(*Precondition)(nil),       // 16: ordex.meta.Precondition
+	(*Commit)(nil),             // 17: ordex.meta.Commit
+	(*SerializableAccess)(nil), // 18: ordex.meta.SerializableAccess
+	(*IndexAccess)(nil),        // 19: ordex.meta.IndexAccess
+	(*CommitResult)(nil),       // 20: ordex.meta.CommitResult
+	(*TransactionStatus)(nil),  // 21: ordex.meta.TransactionStatus
+	nil,                        // 22: ordex.meta.CatalogChange.RetiredCountersEntry
+	nil,                        // 23: ordex.meta.DatabaseSettings.ValuesEntry
+	(*AdvisoryVersion)(nil),    // 24: ordex.meta.AdvisoryVersion
 }
 var file_internal_api_metapb_records_proto_depIdxs = []int32{
 	0,  // 0: ordex.meta.Store.membership:type_name -> ordex.meta.Membership
 	6,  // 1: ordex.meta.Table.indexes:type_name -> ordex.meta.Index
 	8,  // 2: ordex.meta.Table.write_barrier:type_name -> ordex.meta.WriteBarrier
 	7,  // 3: ordex.meta.TableChange.table:type_name -> ordex.meta.Table
-	9,  // 4: ordex.meta.CatalogChange.tables:type_name -> ordex.meta.TableChange
-	12, // 5: ordex.meta.CatalogChange.settings:type_name -> ordex.meta.DatabaseSettings
-	11, // 6: ordex.meta.CatalogChange.write_barriers:type_name -> ordex.meta.WriteBarrierChange
-	21, // 7: ordex.meta.CatalogChange.retired_counters:type_name -> ordex.meta.CatalogChange.RetiredCountersEntry
-	22, // 8: ordex.meta.DatabaseSettings.values:type_name -> ordex.meta.DatabaseSettings.ValuesEntry
-	1,  // 9: ordex.meta.Precondition.kind:type_name -> ordex.meta.PreconditionKind
-	13, // 10: ordex.meta.Commit.transaction:type_name -> ordex.meta.TransactionRef
-	4,  // 11: ordex.meta.Commit.positions:type_name -> ordex.meta.Position
-	10, // 12: ordex.meta.Commit.catalog_change:type_name -> ordex.meta.CatalogChange
-	15, // 13: ordex.meta.Commit.preconditions:type_name -> ordex.meta.Precondition
-	14, // 14: ordex.meta.Commit.tables:type_name -> ordex.meta.TableVersion
-	23, // 15: ordex.meta.Commit.advisory_version:type_name -> ordex.meta.AdvisoryVersion
-	14, // 16: ordex.meta.Commit.used_sequences:type_name -> ordex.meta.TableVersion
-	17, // 17: ordex.meta.Commit.serializable:type_name -> ordex.meta.SerializableAccess
-	18, // 18: ordex.meta.SerializableAccess.reads:type_name -> ordex.meta.IndexAccess
-	18, // 19: ordex.meta.SerializableAccess.writes:type_name -> ordex.meta.IndexAccess
-	2,  // 20: ordex.meta.CommitResult.outcome:type_name -> ordex.meta.Outcome
-	3,  // 21: ordex.meta.TransactionStatus.decision:type_name -> ordex.meta.Decision
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	7,  // 4: ordex.meta.ReplacedTable.table:type_name -> ordex.meta.Table
+	9,  // 5: ordex.meta.CatalogChange.tables:type_name -> ordex.meta.TableChange
+	13, // 6: ordex.meta.CatalogChange.settings:type_name -> ordex.meta.DatabaseSettings
+	12, // 7: ordex.meta.CatalogChange.write_barriers:type_name -> ordex.meta.WriteBarrierChange
+	22, // 8: ordex.meta.CatalogChange.retired_counters:type_name -> ordex.meta.CatalogChange.RetiredCountersEntry
+	23, // 9: ordex.meta.DatabaseSettings.values:type_name -> ordex.meta.DatabaseSettings.ValuesEntry
+	1,  // 10: ordex.meta.Precondition.kind:type_name -> ordex.meta.PreconditionKind
+	14, // 11: ordex.meta.Commit.transaction:type_name -> ordex.meta.TransactionRef
+	4,  // 12: ordex.meta.Commit.positions:type_name -> ordex.meta.Position
+	11, // 13: ordex.meta.Commit.catalog_change:type_name -> ordex.meta.CatalogChange
+	16, // 14: ordex.meta.Commit.preconditions:type_name -> ordex.meta.Precondition
+	15, // 15: ordex.meta.Commit.tables:type_name -> ordex.meta.TableVersion
+	24, // 16: ordex.meta.Commit.advisory_version:type_name -> ordex.meta.AdvisoryVersion
+	15, // 17: ordex.meta.Commit.used_sequences:type_name -> ordex.meta.TableVersion
+	18, // 18: ordex.meta.Commit.serializable:type_name -> ordex.meta.SerializableAccess
+	19, // 19: ordex.meta.SerializableAccess.reads:type_name -> ordex.meta.IndexAccess
+	19, // 20: ordex.meta.SerializableAccess.writes:type_name -> ordex.meta.IndexAccess
+	2,  // 21: ordex.meta.CommitResult.outcome:type_name -> ordex.meta.Outcome
+	3,  // 22: ordex.meta.TransactionStatus.decision:type_name -> ordex.meta.Decision
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_records_proto_init() }
@@ -1815,7 +1884,7 @@ func file_internal_api_metapb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_metapb_records_proto_rawDesc), len(file_internal_api_metapb_records_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

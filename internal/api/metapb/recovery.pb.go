@@ -229,7 +229,7 @@ func (x *GroupLoss) GetIsAbandoned() bool {
 	return false
 }
 
-// BeginRecoveryCommand closes groups. The fields after losses are set exactly if meta is behind.
+// BeginRecoveryCommand closes groups. Fields 2 to 4 are set exactly if meta is behind.
 type BeginRecoveryCommand struct {
 	state            protoimpl.MessageState       `protogen:"open.v1"`
 	Losses           []*GroupLoss                 `protobuf:"bytes,1,rep,name=losses,proto3" json:"losses,omitempty"`
@@ -237,8 +237,10 @@ type BeginRecoveryCommand struct {
 	SearchedGroupIds []uint32                     `protobuf:"varint,3,rep,packed,name=searched_group_ids,json=searchedGroupIds,proto3" json:"searched_group_ids,omitempty"`
 	// newest_timestamp is the highest that a store has seen.
 	NewestTimestamp uint64 `protobuf:"varint,4,opt,name=newest_timestamp,json=newestTimestamp,proto3" json:"newest_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// kept_tables are new tables, each with the primary index of a ReplacedTable as its only one.
+	KeptTables    []*Table `protobuf:"bytes,5,rep,name=kept_tables,json=keptTables,proto3" json:"kept_tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginRecoveryCommand) Reset() {
@@ -297,6 +299,13 @@ func (x *BeginRecoveryCommand) GetNewestTimestamp() uint64 {
 		return x.NewestTimestamp
 	}
 	return 0
+}
+
+func (x *BeginRecoveryCommand) GetKeptTables() []*Table {
+	if x != nil {
+		return x.KeptTables
+	}
+	return nil
 }
 
 // AdvanceRecoveryCommand records finished steps of the Recovery with timestamp.
@@ -417,9 +426,10 @@ type MemberPreview struct {
 	Required       []*Position                  `protobuf:"bytes,7,rep,name=required,proto3" json:"required,omitempty"`
 	Recovery       *Recovery                    `protobuf:"bytes,8,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// history_error is set by a leader that serves nothing, since the stores have seen later timestamps.
-	HistoryError  string `protobuf:"bytes,9,opt,name=history_error,json=historyError,proto3" json:"history_error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HistoryError   string           `protobuf:"bytes,9,opt,name=history_error,json=historyError,proto3" json:"history_error,omitempty"`
+	ReplacedTables []*ReplacedTable `protobuf:"bytes,10,rep,name=replaced_tables,json=replacedTables,proto3" json:"replaced_tables,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MemberPreview) Reset() {
@@ -515,6 +525,13 @@ func (x *MemberPreview) GetHistoryError() string {
 	return ""
 }
 
+func (x *MemberPreview) GetReplacedTables() []*ReplacedTable {
+	if x != nil {
+		return x.ReplacedTables
+	}
+	return nil
+}
+
 var File_internal_api_metapb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_api_metapb_recovery_proto_rawDesc = "" +
@@ -540,12 +557,14 @@ const file_internal_api_metapb_recovery_proto_rawDesc = "" +
 	"\tGroupLoss\x120\n" +
 	"\brequired\x18\x01 \x01(\v2\x14.ordex.meta.PositionR\brequired\x120\n" +
 	"\bsurvivor\x18\x02 \x01(\v2\x14.ordex.meta.PositionR\bsurvivor\x12!\n" +
-	"\fis_abandoned\x18\x03 \x01(\bR\visAbandoned\"\xd6\x01\n" +
+	"\fis_abandoned\x18\x03 \x01(\bR\visAbandoned\"\x8a\x02\n" +
 	"\x14BeginRecoveryCommand\x12-\n" +
 	"\x06losses\x18\x01 \x03(\v2\x15.ordex.meta.GroupLossR\x06losses\x126\n" +
 	"\x06groups\x18\x02 \x03(\v2\x1e.ordex.replication.GroupRecordR\x06groups\x12,\n" +
 	"\x12searched_group_ids\x18\x03 \x03(\rR\x10searchedGroupIds\x12)\n" +
-	"\x10newest_timestamp\x18\x04 \x01(\x04R\x0fnewestTimestamp\"\xf3\x02\n" +
+	"\x10newest_timestamp\x18\x04 \x01(\x04R\x0fnewestTimestamp\x122\n" +
+	"\vkept_tables\x18\x05 \x03(\v2\x11.ordex.meta.TableR\n" +
+	"keptTables\"\xf3\x02\n" +
 	"\x16AdvanceRecoveryCommand\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1f\n" +
 	"\vends_search\x18\x02 \x01(\bR\n" +
@@ -556,7 +575,7 @@ const file_internal_api_metapb_recovery_proto_rawDesc = "" +
 	"\x16has_advanced_sequences\x18\x05 \x01(\bR\x14hasAdvancedSequences\x12,\n" +
 	"\x12verified_table_ids\x18\x06 \x03(\rR\x10verifiedTableIds\x12*\n" +
 	"\x11unmoved_group_ids\x18\a \x03(\rR\x0funmovedGroupIds\x127\n" +
-	"\ffound_groups\x18\b \x03(\v2\x14.ordex.meta.PositionR\vfoundGroups\"\x8b\x03\n" +
+	"\ffound_groups\x18\b \x03(\v2\x14.ordex.meta.PositionR\vfoundGroups\"\xcf\x03\n" +
 	"\rMemberPreview\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12(\n" +
 	"\x10last_commit_time\x18\x02 \x01(\x03R\x0elastCommitTime\x12'\n" +
@@ -567,7 +586,9 @@ const file_internal_api_metapb_recovery_proto_rawDesc = "" +
 	"\x06groups\x18\x06 \x03(\v2\x1e.ordex.replication.GroupRecordR\x06groups\x120\n" +
 	"\brequired\x18\a \x03(\v2\x14.ordex.meta.PositionR\brequired\x120\n" +
 	"\brecovery\x18\b \x01(\v2\x14.ordex.meta.RecoveryR\brecovery\x12#\n" +
-	"\rhistory_error\x18\t \x01(\tR\fhistoryErrorB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
+	"\rhistory_error\x18\t \x01(\tR\fhistoryError\x12B\n" +
+	"\x0freplaced_tables\x18\n" +
+	" \x03(\v2\x19.ordex.meta.ReplacedTableR\x0ereplacedTablesB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
 
 var (
 	file_internal_api_metapb_recovery_proto_rawDescOnce sync.Once
@@ -590,7 +611,9 @@ var file_internal_api_metapb_recovery_proto_goTypes = []any{
 	(*MemberPreview)(nil),             // 4: ordex.meta.MemberPreview
 	(*Position)(nil),                  // 5: ordex.meta.Position
 	(*replicationpb.GroupRecord)(nil), // 6: ordex.replication.GroupRecord
-	(*Store)(nil),                     // 7: ordex.meta.Store
+	(*Table)(nil),                     // 7: ordex.meta.Table
+	(*Store)(nil),                     // 8: ordex.meta.Store
+	(*ReplacedTable)(nil),             // 9: ordex.meta.ReplacedTable
 }
 var file_internal_api_metapb_recovery_proto_depIdxs = []int32{
 	5,  // 0: ordex.meta.Recovery.survivors:type_name -> ordex.meta.Position
@@ -598,17 +621,19 @@ var file_internal_api_metapb_recovery_proto_depIdxs = []int32{
 	5,  // 2: ordex.meta.GroupLoss.survivor:type_name -> ordex.meta.Position
 	1,  // 3: ordex.meta.BeginRecoveryCommand.losses:type_name -> ordex.meta.GroupLoss
 	6,  // 4: ordex.meta.BeginRecoveryCommand.groups:type_name -> ordex.replication.GroupRecord
-	5,  // 5: ordex.meta.AdvanceRecoveryCommand.reopened:type_name -> ordex.meta.Position
-	5,  // 6: ordex.meta.AdvanceRecoveryCommand.found_groups:type_name -> ordex.meta.Position
-	7,  // 7: ordex.meta.MemberPreview.stores:type_name -> ordex.meta.Store
-	6,  // 8: ordex.meta.MemberPreview.groups:type_name -> ordex.replication.GroupRecord
-	5,  // 9: ordex.meta.MemberPreview.required:type_name -> ordex.meta.Position
-	0,  // 10: ordex.meta.MemberPreview.recovery:type_name -> ordex.meta.Recovery
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 5: ordex.meta.BeginRecoveryCommand.kept_tables:type_name -> ordex.meta.Table
+	5,  // 6: ordex.meta.AdvanceRecoveryCommand.reopened:type_name -> ordex.meta.Position
+	5,  // 7: ordex.meta.AdvanceRecoveryCommand.found_groups:type_name -> ordex.meta.Position
+	8,  // 8: ordex.meta.MemberPreview.stores:type_name -> ordex.meta.Store
+	6,  // 9: ordex.meta.MemberPreview.groups:type_name -> ordex.replication.GroupRecord
+	5,  // 10: ordex.meta.MemberPreview.required:type_name -> ordex.meta.Position
+	0,  // 11: ordex.meta.MemberPreview.recovery:type_name -> ordex.meta.Recovery
+	9,  // 12: ordex.meta.MemberPreview.replaced_tables:type_name -> ordex.meta.ReplacedTable
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_recovery_proto_init() }

@@ -199,6 +199,10 @@ func (r *moveRunner) finish(ctx context.Context) error {
 			request := &storepb.FinishMoveRequest{GroupId: groupID, Move: r.move, SwitchTimestamp: r.record.SwitchTimestamp, Destination: r.describeDestination(topology)}
 			outcome := &storepb.Outcome{}
 			call := func() error {
+				// A recovery ends the moves of its groups, whose source may have the last copy of the keys.
+				if !r.cluster.Machine.HasMove(r.move.Id) {
+					return nil
+				}
 				return r.cluster.callLeader(ctx, groupID, storepb.MethodFinishMove, request, outcome, func() *storepb.Outcome { return outcome })
 			}
 			err := call()

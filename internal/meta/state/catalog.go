@@ -22,6 +22,8 @@ type catalogChange struct {
 	retiredCounters       map[string]uint64
 	defersCounterDeletion bool
 	settings              *metapb.DatabaseSettings
+	// rewrittenTableIDs lists those of tables whose change is a rewrite.
+	rewrittenTableIDs []uint32
 	// rangeStarts are the sorted starts of the ranges of new indexes.
 	rangeStarts [][]byte
 }
@@ -54,6 +56,9 @@ func (s *state) checkCatalogChange(request *metapb.CatalogChange, snapshot uint6
 		default:
 			table.Table.IsUnverified = current.GetIsUnverified()
 			change.tables = append(change.tables, table.Table)
+			if table.IsRewrite {
+				change.rewrittenTableIDs = append(change.rewrittenTableIDs, table.TableId)
+			}
 		}
 	}
 	change.tables = append(change.tables, s.listTablesWithChangedBarriers(request)...)
@@ -209,6 +214,7 @@ func (s *state) applyCatalogChange(change *catalogChange) {
 		}
 	}
 	s.applyCounterChanges(change)
+	s.recordReplacedTables(change)
 	s.applyUpdate(&metapb.Update{
 		CatalogVersion:  s.view.Timestamp,
 		Tables:          change.tables,

@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -80,6 +81,7 @@ func (m *Machine) capture() *snapshot {
 		Counters:           maps.Clone(s.counters),
 		CounterRetirements: maps.Clone(s.counterRetirements),
 		DroppedIndexes:     maps.Clone(s.droppedIndexes),
+		ReplacedTables:     slices.Clone(s.replacedTables),
 		RangeFloors:        maps.Clone(s.rangeFloors),
 		SerializableWrites: s.serializableWrites.encode(),
 		LastWrites:         maps.Clone(s.lastWrites),
@@ -150,7 +152,7 @@ func decodeCheckpoint(data []byte) (*state, error) {
 	s.view.Timestamp, s.view.GCWatermark = checkpoint.Timestamp, checkpoint.GcWatermark
 	s.clusterVersion = checkpoint.ClusterVersion
 	s.log = feed.NewLog(checkpoint.Timestamp)
-	s.lastFilledGroupID = checkpoint.LastFilledGroupId
+	s.lastFilledGroupID, s.replacedTables = checkpoint.LastFilledGroupId, checkpoint.ReplacedTables
 	maps.Copy(s.rangeFloors, checkpoint.RangeFloors)
 	s.serializableWrites = newSerializableWrites(checkpoint.SerializableWrites)
 	maps.Copy(s.lastWrites, checkpoint.LastWrites)

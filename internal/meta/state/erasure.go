@@ -4,18 +4,20 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 )
 
-// eraseJobFailures keeps only the SQLSTATE of each failure, since its texts quote rows.
+// eraseJobFailures keeps only the SQLSTATE of each failure, since its texts quote rows. So do the statistics of replaced tables.
 func (s *state) eraseJobFailures(request *metapb.ErasureTimestamp) (*metapb.ErasureTimestamp, error) {
 	for _, job := range s.jobs {
 		if job.Failure != nil && job.EndTimestamp <= request.Timestamp {
 			job.Failure = &metapb.JobFailure{Code: job.Failure.Code, Message: "'ordex admin erase' has removed the error message"}
 		}
 	}
+	s.replacedTables = slices.DeleteFunc(s.replacedTables, func(replaced *metapb.ReplacedTable) bool { return replaced.Timestamp <= request.Timestamp })
 	s.publish(&metapb.Update{})
 	return &metapb.ErasureTimestamp{Timestamp: s.view.Timestamp}, nil
 }

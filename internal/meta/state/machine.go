@@ -65,6 +65,8 @@ type state struct {
 	serializableWrites *serializableWrites
 	// droppedIndexes maps an index ID to the timestamp from which no snapshot has it, until its deletion begins.
 	droppedIndexes map[uint32]uint64
+	// replacedTables has immutable elements, the oldest first.
+	replacedTables []*metapb.ReplacedTable
 	// rangeFloors maps an index ID to the range count that a user asked for.
 	rangeFloors map[uint32]uint64
 	// lastFilledGroupID is that of the last metapb.RecordFilledGroupsCommand, or 0.

@@ -168,5 +168,12 @@ func (m *Machine) ListMoves() []*metapb.MoveRecord {
 	return m.state.moves.list()
 }
 
+// HasMove reports whether a move is unfinished.
+func (m *Machine) HasMove(moveID uint64) bool {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.state.moves.records[moveID] != nil
+}
+
 // MovesChanged signals, to one receiver, that a move has begun.
 func (m *Machine) MovesChanged() <-chan struct{} { return m.movesChanged }

@@ -59,10 +59,15 @@ func (s *state) beginRecovery(request *metapb.BeginRecoveryCommand) (*metapb.Emp
 		versionStep = LostVersionCount
 	} else if losses = slices.DeleteFunc(losses, s.isOutdatedLoss); len(losses) == 0 {
 		return &metapb.Empty{}, nil
+	} else if err := s.checkKeptTables(request.KeptTables); err != nil {
+		return nil, err
 	} else if len(s.recovery.Survivors) == 0 {
 		s.recovery.MinStoreId = 0 // The replicas of an earlier recovery's lost history must not return.
 	}
 	s.cancelJobsAndMoves()
+	if len(request.KeptTables) > 0 {
+		s.addKeptTables(request.KeptTables, losses[0].Survivor.GroupId)
+	}
 	update := &metapb.Update{CatalogVersion: s.view.Timestamp + 1}
 	for _, loss := range losses {
 		if groupID := loss.Survivor.GroupId; !proto.Equal(loss.Survivor, s.view.Topology.GetGroup(groupID).GetRequiredPosition()) {

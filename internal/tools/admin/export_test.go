@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"io"
 	"strings"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
@@ -14,7 +15,7 @@ var ListDroppedFields = listDroppedFields
 type KeyValue = keyValue
 
 func (c *Client) BeginRecovery(ctx context.Context, plan *RecoveryPlan) error {
-	return c.beginRecovery(ctx, plan)
+	return c.beginRecovery(ctx, plan, io.Discard)
 }
 
 func (c *Client) WaitForReopening(ctx context.Context) error {

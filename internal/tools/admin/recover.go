@@ -30,7 +30,7 @@ const livenessTimeout = 15 * time.Second
 
 // Recover carries out plan, and writes each change of a table to output. See docs/internals/recovery.md.
 func (c *Client) Recover(ctx context.Context, plan *RecoveryPlan, output io.Writer, progress Progress) error {
-	if err := c.beginRecovery(ctx, plan); err != nil {
+	if err := c.beginRecovery(ctx, plan, output); err != nil {
 		return err
 	}
 	status, err := waitForReopening(ctx, c.getClusterStatus, progress)
@@ -56,9 +56,8 @@ func (c *Client) Recover(ctx context.Context, plan *RecoveryPlan, output io.Writ
 	return nil
 }
 
-func (c *Client) beginRecovery(ctx context.Context, plan *RecoveryPlan) error {
+func (c *Client) beginRecovery(ctx context.Context, plan *RecoveryPlan, output io.Writer) (err error) {
 	if plan.Meta != nil {
-		var err error
 		if plan, err = c.recoverMeta(ctx, plan); err != nil {
 			return err
 		}
@@ -67,7 +66,16 @@ func (c *Client) beginRecovery(ctx context.Context, plan *RecoveryPlan) error {
 	for _, loss := range plan.Groups {
 		command.Losses = append(command.Losses, loss.GroupLoss)
 	}
-	return callMeta(ctx, func(ctx context.Context) error { return c.meta.BeginRecovery(ctx, command) })
+	if command.KeptTables, err = c.encodeKeptTables(ctx, plan.Rewrites); err != nil {
+		return err
+	}
+	if err := callMeta(ctx, func(ctx context.Context) error { return c.meta.BeginRecovery(ctx, command) }); err != nil {
+		return err
+	}
+	for _, rewrite := range plan.Rewrites {
+		fmt.Fprintf(output, "Table %s has what is left of the rows of %s from before its rewrite. Insert those that are missing, and drop it.\n", rewrite.KeptTable.GetKey(), rewrite.TableName)
+	}
+	return nil
 }
 
 // recoverMeta returns the plan for the groups. Stores that have restarted without meta answer only now.

@@ -313,12 +313,7 @@ func TestRecoveryWaitsForGroupsThatOnlyLostEntriesHaveCreated(t *testing.T) {
 			require.NotEmpty(t, f.planRecovery().UnreachableGroupIDs)
 
 			f.start(newStores...)
-			require.Eventually(t, func() bool {
-				var err error
-				plan, err = f.PlanRecovery(t.Context())
-				return err == nil && len(plan.UnreachableGroupIDs)+len(plan.Groups) == 0
-			}, testTimeout, 100*time.Millisecond)
-			f.runRecovery(plan)
+			f.runRecovery(f.waitForPlan(func(plan *admin.RecoveryPlan) bool { return len(plan.UnreachableGroupIDs)+len(plan.Groups) == 0 }))
 			f.executeWithRetries("SELECT count(*) FROM items")
 			assert.Equal(t, rowCount, f.queryInteger("SELECT count(note) FROM items"))
 			f.requireConsistent()
@@ -393,12 +388,7 @@ func TestMetaOnOldCopiesOfItsDirectoriesWaitsForARecovery(t *testing.T) {
 	f.replaceDirectory(member, copyPath)
 	f.start(append(f.cluster.Stores, member)...)
 
-	var plan *admin.RecoveryPlan
-	require.Eventually(t, func() bool {
-		plan, _ = f.PlanRecovery(t.Context())
-		return plan != nil && plan.Meta != nil
-	}, testTimeout, 100*time.Millisecond)
-	f.runRecovery(plan)
+	f.runRecovery(f.waitForPlan(func(plan *admin.RecoveryPlan) bool { return plan.Meta != nil }))
 	f.executeWithRetries("SELECT count(*) FROM items")
 	assert.Equal(t, -1, f.queryInteger("SELECT owner FROM items WHERE id = 0"))
 	f.requireIntact()

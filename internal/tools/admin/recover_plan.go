@@ -32,6 +32,8 @@ type RecoveryPlan struct {
 	// Meta is nil if meta has its quorum.
 	Meta   *MetaLoss
 	Groups []GroupLoss
+	// Rewrites is not set beside a MetaLoss.
+	Rewrites []LostRewrite
 	// UnreachableGroupIDs lists the groups of which no replica answers.
 	UnreachableGroupIDs []uint32
 	// unreachable has their losses, for AbandonUnreachableGroups.
@@ -178,6 +180,9 @@ func (c *Client) planGroupRecovery(ctx context.Context) (*RecoveryPlan, error) {
 	if err := c.inspectGroups(ctx, plan, view, status.Recovery); err != nil || plan.IsEmpty() && len(plan.unreachable) == 0 {
 		return plan, err
 	}
+	if plan.Rewrites, err = c.listLostRewrites(ctx, status.LeaderAddress, view, plan.Groups); err != nil {
+		return nil, err
+	}
 	return plan, checkRecoverable(c.node.GetClusterVersion(), view.Catalog.GetSettings().IsStandby)
 }
 
@@ -310,6 +315,9 @@ func (p *RecoveryPlan) WriteText(output io.Writer) {
 		} else if loss.EmptyRangeCount > 0 {
 			fmt.Fprintf(output, "  %d of the ranges are empty on that store.\n", loss.EmptyRangeCount)
 		}
+	}
+	for _, rewrite := range p.Rewrites {
+		fmt.Fprintf(output, "What is left of the rows of %s from before its rewrite would become the table %s.\n", rewrite.TableName, rewrite.KeptTable.GetKey())
 	}
 	if len(p.UnreachableGroupIDs) > 0 {
 		fmt.Fprintf(output, "No replica of groups %v answers. Their tables stay unavailable until one does, or until they are dropped.\n", p.UnreachableGroupIDs)

@@ -113,6 +113,56 @@ func TestRecoverContinuesFromALaggingStore(t *testing.T) {
 	}
 }
 
+func TestRecoveryKeepsTheOldRowsOfRewrittenTables(t *testing.T) {
+	t.Parallel()
+	// After the shorter delay, meta has forgotten the ranges of the old rows.
+	for _, delay := range []string{"100ms", "1h"} {
+		t.Run("delay="+delay, func(t *testing.T) {
+			f := newFixtureWith(t, cluster.Options{MetaCount: 1, Flags: map[cluster.Role][]string{cluster.RoleMeta: {"--disable-balancer", "--gc-delay=" + delay}}})
+			f.execute(`CREATE TYPE mood AS ENUM ('sad', 'glad'); CREATE TABLE keyless (id int, mood mood, moods mood[]); INSERT INTO keyless VALUES (7, 'glad', '{sad}');
+				CREATE TABLE truncated (id int PRIMARY KEY, amount int); INSERT INTO truncated VALUES (1, 1)`)
+			require.NoError(t, f.Split(t.Context(), "items", 6, nil))
+			require.NoError(t, f.Scatter(t.Context(), "items", nil))
+			f.requireConsistent()
+			f.cluster.Stores[0].Terminate()
+			for _, statement := range []string{
+				"ALTER TABLE items ALTER owner TYPE text", "UPDATE items SET note = note WHERE id % 100 = 0",
+				"ALTER TABLE keyless ALTER mood TYPE text, ALTER moods TYPE text[]", "DROP TYPE IF EXISTS mood",
+				"ALTER TABLE truncated ALTER amount TYPE text", "TRUNCATE truncated",
+			} {
+				f.executeWithRetries(statement)
+			}
+			timestamp := f.getStatus().Timestamp
+			f.waitUntil(func(status *admin.Status) bool { return delay == "1h" || status.GCWatermark >= timestamp })
+			for _, store := range f.cluster.Stores[1:] {
+				f.replaceDirectory(store, "")
+			}
+			f.start(f.cluster.Stores...)
+			plan := f.waitForPlan(func(plan *admin.RecoveryPlan) bool { return len(plan.Groups) > 0 && len(plan.UnreachableGroupIDs) == 0 })
+			require.Len(t, plan.Rewrites, 2)
+			f.runRecovery(plan)
+
+			items, keyless := plan.Rewrites[0].KeptTable.Name, plan.Rewrites[1].KeptTable.Name
+			f.executeWithRetries("INSERT INTO items SELECT * FROM " + items + " ON CONFLICT DO NOTHING")
+			assert.Equal(t, rowCount, f.queryInteger("SELECT count(*) FROM items WHERE owner = (id % 97)::text"))
+			assert.Equal(t, 7, f.queryInteger("SELECT id FROM "+keyless+" WHERE mood > moods[1]"))
+			f.requireConsistent()
+			f.executeWithRetries("DROP TABLE IF EXISTS " + items + ", " + keyless)
+			f.executeWithRetries("INSERT INTO keyless VALUES (8)")
+		})
+	}
+}
+
+func (f *fixture) waitForPlan(condition func(*admin.RecoveryPlan) bool) (plan *admin.RecoveryPlan) {
+	require.Eventually(f.t, func() bool {
+		var err error
+		plan, err = f.PlanRecovery(f.t.Context())
+		return err == nil && condition(plan)
+	}, testTimeout, 100*time.Millisecond)
+	plan.WriteText(f.t.Output())
+	return plan
+}
+
 func TestRecoverContinuesFromALaggingMetaMember(t *testing.T) {
 	f := newFixtureWith(t, cluster.Options{Flags: map[cluster.Role][]string{cluster.RoleMeta: {"--disable-balancer", "--gc-delay=1s", "--runtime-dir", t.TempDir()}}})
 	survivor, lost := f.cluster.Metas[0], f.cluster.Metas[1:]

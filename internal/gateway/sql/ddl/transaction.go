@@ -292,6 +292,7 @@ func (t *Transaction) buildChange() (*metapb.CatalogChange, error) {
 		}
 		tableChange.ScanTimestamp = min(cmp.Or(pending.scanTimestamp, pending.lockTimestamp), cmp.Or(pending.lockTimestamp, pending.scanTimestamp))
 		tableChange.RequiresNoWrites = tableChange.ScanTimestamp != 0
+		tableChange.IsRewrite = pending.committed != nil && pending.working != nil && !pending.keepsPrimaryIndex() && !pending.isTruncated
 		change.Tables = append(change.Tables, tableChange)
 	}
 	for _, pending := range t.objectChanges {
