@@ -1,7 +1,9 @@
 package meta
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"sort"
 	"time"
 
@@ -53,7 +55,9 @@ func (c *collector) collect(ctx context.Context, now time.Time) error {
 	} else {
 		oldestSentAt, _ := l.gateways.getMinimum(now, func(last pin) uint64 { return last.request.OldestSentAt })
 		command.RecordWatermark = min(oldestSentAt, c.history.getTimestampAt(now.Add(-min(recordDelay, l.config.GCDelay))))
-		command.GcWatermark = min(command.GcWatermark, c.getOldestRetained(now, &view))
+		oldestPastRead, _ := l.gateways.getMinimum(now, func(last pin) uint64 { return cmp.Or(last.request.OldestPastRead, math.MaxUint64) })
+		l.oldestOpenSnapshot.Store(min(command.GcWatermark, oldestPastRead))
+		command.GcWatermark = min(command.GcWatermark, c.getOldestRetained(now, &view, oldestPastRead))
 		command.SamplesClock = l.machine.IsClockSampleDue()
 	}
 	c.history.dropBelow(command.GcWatermark)

@@ -18,7 +18,8 @@ type groupRemover struct {
 	drainedAt map[uint32]uint64
 }
 
-// dropDrainedGroups waits for the GC watermark, since an older transaction may still have a route to a group, or a grant of it.
+// dropDrainedGroups waits for the older transactions, which may still have a route to a group, or a grant of it. A later read of
+// the past has the present routes.
 func (r *groupRemover) dropDrainedGroups(ctx context.Context, _ time.Time) error {
 	machine := r.leader.machine
 	groups, timestamp := machine.ListDrainedGroups()
@@ -27,7 +28,7 @@ func (r *groupRemover) dropDrainedGroups(ctx context.Context, _ time.Time) error
 		drainedAt[group.Id] = cmp.Or(r.drainedAt[group.Id], timestamp)
 	}
 	r.drainedAt = drainedAt
-	watermark := machine.GetView().GCWatermark
+	watermark := max(machine.GetView().GCWatermark, r.leader.oldestOpenSnapshot.Load())
 	groups = slices.DeleteFunc(groups, func(group *feed.Group) bool {
 		return drainedAt[group.Id] > watermark || machine.IsGroupNeeded(group.Id)
 	})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -25,6 +26,8 @@ type leader struct {
 	stores     *storeTracker
 	balancer   *ranges.Balancer
 	lockQueues *lockqueue.Queues
+	// oldestOpenSnapshot is what the GC watermark would be if history were retained only for the reads that are open.
+	oldestOpenSnapshot atomic.Uint64
 	// objectLockChanges follows each change that can unblock a request for a table or a sequence.
 	objectLockChanges wait.Notifier
 }

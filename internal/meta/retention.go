@@ -1,9 +1,7 @@
 package meta
 
 import (
-	"cmp"
 	"log/slog"
-	"math"
 	"slices"
 	"time"
 
@@ -19,7 +17,7 @@ const (
 )
 
 // getOldestRetained returns the timestamp at which reads of the past hold the GC watermark.
-func (c *collector) getOldestRetained(now time.Time, view *feed.View) uint64 {
+func (c *collector) getOldestRetained(now time.Time, view *feed.View, oldestPastRead uint64) uint64 {
 	l := c.leader
 	if c.inherited == nil {
 		c.inherited = estimateHistory(now, l.machine.ListClockChunks())
@@ -28,8 +26,7 @@ func (c *collector) getOldestRetained(now time.Time, view *feed.View) uint64 {
 		return max(c.history.getTimestampAt(moment), c.inherited.getTimestampAt(moment))
 	}
 	startTime := now.Add(-l.config.HistoryRetention)
-	oldest, _ := l.gateways.getMinimum(now, func(last pin) uint64 { return cmp.Or(last.request.OldestPastRead, math.MaxUint64) })
-	oldest = max(oldest, getTimestampAt(startTime.Add(-l.config.MaxSnapshotAge)))
+	oldest := max(oldestPastRead, getTimestampAt(startTime.Add(-l.config.MaxSnapshotAge)))
 	if l.config.HistoryRetention > 0 {
 		oldest = min(oldest, getTimestampAt(startTime.Add(-retentionMargin)))
 	}

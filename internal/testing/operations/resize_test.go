@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 	"ordex.invalid/ordex.git/internal/tools/admin"
+	"ordex.invalid/ordex.git/internal/tools/cluster"
 )
 
 func TestShrinkingRemovesGroupsAfterTheLastOldSnapshot(t *testing.T) {
@@ -31,4 +33,21 @@ func TestShrinkingRemovesGroupsAfterTheLastOldSnapshot(t *testing.T) {
 	require.Equal(t, 3, status.Stores[0].ReplicaCount)
 	require.Regexp(t, "400.changed", fmt.Sprint(c.MustRun(query)))
 	c.createTable("second")
+}
+
+func TestShrinkingRemovesGroupsWhileHistoryIsRetained(t *testing.T) {
+	t.Parallel()
+	c := connectToCluster(t, clustertest.Start(t, cluster.Options{MetaCount: 1, StoreCount: 6, Flags: map[cluster.Role][]string{
+		cluster.RoleMeta: {"--gc-delay=200ms", "--history-retention=1h"},
+	}}))
+	c.Client = sqltest.Connect(t, c.DSNs[0])
+	c.waitForStatus(isBalanced)
+	c.createTable("first")
+	readTime := c.MustRun("SELECT clock_timestamp()")
+	c.MustRun("UPDATE first SET body = 'changed'")
+
+	require.NoError(t, c.admin.Decommission(t.Context(), []uint32{4, 5, 6}, nil))
+	c.waitForStatus(func(status *admin.Status) bool { return status.GroupCount == 3 })
+	c.MustRun("SET ordex.read_time = '" + readTime + "'")
+	c.Expect("SELECT count(*), max(body) FROM first", "300|body")
 }

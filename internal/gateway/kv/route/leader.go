@@ -68,7 +68,7 @@ func (c *Cluster) NewLeaderCall(groupID uint32, method transport.Method, request
 
 func (l *LeaderCall) appendAttempt() {
 	l.route = l.cluster.GetLatestTable().GetGroup(l.GroupID)
-	// A group is dropped only after the GC watermark has passed every transaction that can have used it.
+	// A group is dropped only after every transaction that can have used it has ended or expired.
 	if group := l.route.Descriptor; group != nil && group.IsDropped {
 		l.attempt, l.err = nil, ErrSnapshotTooOld
 		return
