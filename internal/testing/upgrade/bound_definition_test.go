@@ -131,6 +131,22 @@ func TestViewsThatUseIdentifiersAsTextKeepTheirRows(t *testing.T) {
 	restoreIntoNewCluster(t, "--file", writeDump(t, c.newBinary, c.DSNs[0])).Expect(query, expected)
 }
 
+func TestViewsThatUseIdentifiersOfOtherViewsAsTextKeepTheirRows(t *testing.T) {
+	c := startReleasedCluster(t, clustertest.Version3Commit)
+	sqltest.Connect(t, c.DSNs[0]).MustRun(`CREATE TABLE notes (id int PRIMARY KEY);
+		CREATE VIEW names AS SELECT oid::regclass AS name, 'int4'::regtype AS type FROM pg_class WHERE relname = 'notes';
+		CREATE VIEW summary AS SELECT string_agg(name, ','), max(type) FROM names WHERE name <> 'missing';
+		CREATE VIEW counts AS SELECT name, count(*) FROM names WHERE name < 'p' AND type IN ('integer', 'missing') GROUP BY name`)
+	const query, expected = "SELECT * FROM summary, counts", "notes|integer|notes|1"
+	sqltest.Connect(t, c.DSNs[0]).Expect(query, expected)
+	oldDumpPath := writeDump(t, c.oldBinary, c.DSNs[0])
+	c.restartWithNewBinary()
+	sqltest.Connect(t, c.DSNs[0]).Expect(query, expected)
+	for _, path := range []string{oldDumpPath, writeDump(t, c.newBinary, c.DSNs[0])} {
+		restoreIntoNewCluster(t, "--file", path).Expect(query, expected)
+	}
+}
+
 // runSeparately runs each of statements as a transaction of its own, which needs no table lock at cluster version 3.
 func runSeparately(client *sqltest.Client, statements string) {
 	for statement := range strings.SplitSeq(statements, ";") {

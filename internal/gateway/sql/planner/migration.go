@@ -184,7 +184,8 @@ func convertLegacySyntax(root *pg.Node, bindRoot func(*pg.Node) error) {
 }
 
 // convertIdentifiersToText returns root, unless bindRoot accepts it only once its casts to regclass and the like give text, as
-// they did up to release 0.3 wherever they were not compared or cast again. Functions such as to_regclass count as casts.
+// they did up to release 0.3 wherever they were not compared or cast again. Functions such as to_regclass count as casts, and so do the
+// columns of views if nothing less helps.
 func (b *binder) convertIdentifiersToText(root *pg.Node, bindRoot func(*pg.Node) error) *pg.Node {
 	isIdentifierCast := func(node *pg.Node) bool {
 		if call := node.GetFuncCall(); call != nil {
@@ -193,11 +194,14 @@ func (b *binder) convertIdentifiersToText(root *pg.Node, bindRoot func(*pg.Node)
 		}
 		return node.GetTypeCast() != nil && types.LookupIdentifier(getLastString(node.GetTypeCast().TypeName.Names)) != types.NoIdentifier
 	}
+	expressionCount := b.expressionCount
+	defer func() { b.nodeTypes, b.expressionCount = nil, expressionCount }()
 	isValid := func(query *pg.Node) bool {
+		b.nodeTypes, b.expressionCount = map[*pg.Node]types.Type{}, expressionCount
 		b.trackLiterals(query)
 		return bindRoot(query) == nil && !b.hasUnresolvedImplicitName(query)
 	}
-	if !containsNode(isIdentifierCast, root) || isValid(root) {
+	if isValid(root) {
 		return root
 	}
 	converted, keepsOID := proto.CloneOf(root), map[*pg.Node]bool{}
@@ -210,7 +214,8 @@ func (b *binder) convertIdentifiersToText(root *pg.Node, bindRoot func(*pg.Node)
 			operands = call.Args
 		}
 		for _, operand := range operands {
-			keepsOID[operand] = true
+			// A column was compared with a literal as text.
+			keepsOID[operand] = operand.GetColumnRef() == nil || !slices.ContainsFunc(operands, func(other *pg.Node) bool { return other.GetAConst().GetSval() != nil })
 		}
 		if isIdentifierCast(node) && !keepsOID[node] && len(node.GetTypeCast().GetTypeName().GetArrayBounds()) == 0 {
 			casts = append(casts, node)
@@ -220,8 +225,18 @@ func (b *binder) convertIdentifiersToText(root *pg.Node, bindRoot func(*pg.Node)
 	for _, cast := range casts {
 		wrapInCast(cast, "text")
 	}
-	if !isValid(converted) {
-		return root
+	// Each attempt finds the types of the columns up to its error.
+	for !isValid(converted) {
+		hasChanged := false
+		for node, dataType := range b.nodeTypes {
+			if node.GetColumnRef() != nil && dataType.HasIdentifier() && !dataType.IsArray && !keepsOID[node] && containsNode(func(other *pg.Node) bool { return other == node }, converted) {
+				wrapInCast(node, "text")
+				keepsOID[node.GetTypeCast().Arg], hasChanged = true, true
+			}
+		}
+		if !hasChanged {
+			return root
+		}
 	}
 	return converted
 }
