@@ -212,10 +212,12 @@ func (s *storeSurvey) buildCommand(ctx context.Context) *metapb.BeginRecoveryCom
 		})
 	}
 	_ = inspections.Wait() // None fails.
-	// The source of a lost move has deleted its keys, so a destination that lacks them has lost entries too.
+	// The source of a lost move has deleted its keys, so a destination that lacks them has lost entries too. Older clusters would count
+	// every such group as lagging.
+	hasVersion := s.machine.GetClusterVersion() >= version.Correctness
 	for _, loss := range command.Losses {
 		survivor, needed := loss.Survivor, destinations[loss.Survivor.GroupId]
-		if (replication.Position{Term: survivor.Term, Index: survivor.Index}).Less(needed) && !slices.Contains(dropped.GroupIds, survivor.GroupId) {
+		if hasVersion && (replication.Position{Term: survivor.Term, Index: survivor.Index}).Less(needed) && !slices.Contains(dropped.GroupIds, survivor.GroupId) {
 			survivor.Term, survivor.Index = needed.Term, needed.Index
 		}
 	}

@@ -9,6 +9,8 @@
   the IDs of all groups, which the survey awaits if a source may have been dropped, and at cluster version 4.
 - **Rejected:** Closing a table with a range in which no group has a key: a lost split leaves part of the range behind. Always awaiting every recorded
   group: stores save the list a heartbeat late, and groups that got no row would block the recovery.
+- **Failed attempt:** A raised position first marked its group as lagging, so the search ignored its keys, which
+  `TestRecoveryWaitsForSilentGroupsOnlyWhereMovesWereLost` showed. The survey now marks none, and a lagging group's keys count if their owner has moved any since.
 - **Test:** `TestRecoveryWaitsForGroupsThatOnlyLostEntriesHaveCreated`.
 - **Cost:** If such stores are lost for good, the recovery needs a second run with `--abandon-groups`. About 15 bytes per destination in a group's state, and a bit per group
   in a heartbeat's reply. Moves and groups that only processes of 0.4 have seen are not recorded.

@@ -145,18 +145,23 @@ func (s *moveSearch) run(groupIDs []uint32) (edits []rangemap.Edit, err error) {
 }
 
 // listHolders returns the owner of a range, and then the groups that can take keys from it. A lagging group may have missed the
-// deletion of its keys. So it counts only if the owner lags too and may have missed their arrival, and no other group has them.
+// deletion of its keys. So it counts only if no other group has them, and the owner may have missed their arrival or given them
+// away in a step that meta has lost.
 func (s *moveSearch) listHolders(current rangemap.Range) ([]uint32, error) {
 	holderIDs := []uint32{current.GroupID}
 	if _, isSearched := s.unfinishedMoves[current.GroupID]; !isSearched {
 		return holderIDs, nil
+	}
+	owner, err := s.inspect(current.GroupID)
+	if err != nil {
+		return nil, err
 	}
 	var laggingIDs []uint32
 	for _, groupID := range s.foreignHolders[string(current.Start)] {
 		isSource := slices.ContainsFunc(s.unfinishedMoves[current.GroupID], func(move *storepb.Move) bool { return move.SourceGroupId == groupID })
 		if isSource || !slices.Contains(s.recovery.LaggingGroupIds, groupID) {
 			holderIDs = append(holderIDs, groupID)
-		} else if slices.Contains(s.recovery.LaggingGroupIds, current.GroupID) {
+		} else if slices.Contains(s.recovery.LaggingGroupIds, current.GroupID) || owner.MinRouteVersion > s.recovery.KnownTimestamp {
 			laggingIDs = append(laggingIDs, groupID)
 		}
 	}

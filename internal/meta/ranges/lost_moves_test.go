@@ -20,6 +20,7 @@ func TestSearchForLostMoves(t *testing.T) {
 		hasMove         [3]bool
 		laggingGroupIDs []uint32
 		isOwnerOpen     bool
+		minRouteVersion uint64
 		expectedOwners  string
 	}{
 		"split and moved":                {keys: [3]string{"c", "ae", "bd"}, expectedOwners: "23132"},
@@ -31,6 +32,7 @@ func TestSearchForLostMoves(t *testing.T) {
 		"outdated last copy":             {keys: [3]string{"", "abcde"}, laggingGroupIDs: []uint32{1, 2}, expectedOwners: "22222"},
 		"intact owner has deleted all":   {keys: [3]string{"", "abcde"}, laggingGroupIDs: []uint32{2}, isOwnerOpen: true, expectedOwners: "11111"},
 		"closed owner has deleted all":   {keys: [3]string{"", "abcde"}, laggingGroupIDs: []uint32{2}, expectedOwners: "11111"},
+		"closed owner has moved all":     {keys: [3]string{"", "abcde"}, laggingGroupIDs: []uint32{2}, minRouteVersion: 1, expectedOwners: "22222"},
 		"both copies are outdated":       {keys: [3]string{"bd", "abcde"}, laggingGroupIDs: []uint32{1, 2}, expectedOwners: "11111"},
 		"moved and merged":               {keys: [3]string{"ae", "bcd"}, laggingGroupIDs: []uint32{1, 2}, expectedOwners: "12221"},
 		"outdated and current copy":      {keys: [3]string{"", "abcde", "bd"}, laggingGroupIDs: []uint32{1, 2}, expectedOwners: "33333"},
@@ -39,7 +41,7 @@ func TestSearchForLostMoves(t *testing.T) {
 			recovery: &metapb.Recovery{LaggingGroupIds: test.laggingGroupIDs},
 			ranges:   rangemap.Map{}.Apply([]rangemap.Edit{{Start: rangemap.GetIndexStart(1), GroupID: 1}}),
 			inspect: func(groupID uint32, spans ...*storepb.Span) (*storepb.InspectReply, error) {
-				reply := &storepb.InspectReply{FirstKeys: make([][]byte, len(spans))}
+				reply := &storepb.InspectReply{FirstKeys: make([][]byte, len(spans)), MinRouteVersion: test.minRouteVersion}
 				for index, span := range spans {
 					for _, letter := range test.keys[groupID-1] {
 						if reply.FirstKeys[index] == nil && (rangemap.Range{Start: span.Start, End: span.End}).Contains(buildKey(letter)) {

@@ -70,7 +70,9 @@ func (s *state) beginRecovery(request *metapb.BeginRecoveryCommand) (*metapb.Emp
 	}
 	update := &metapb.Update{CatalogVersion: s.view.Timestamp + 1}
 	for _, loss := range losses {
-		if groupID := loss.Survivor.GroupId; !proto.Equal(loss.Survivor, s.view.Topology.GetGroup(groupID).GetRequiredPosition()) {
+		// The survey raises positions, and never accepts a loss of entries.
+		isSurveyed := s.recovery.IsMetaBehind && s.hasVersion(version.Correctness)
+		if groupID := loss.Survivor.GroupId; !isSurveyed && !proto.Equal(loss.Survivor, s.view.Topology.GetGroup(groupID).GetRequiredPosition()) {
 			s.recovery.LaggingGroupIds = append(s.recovery.LaggingGroupIds, groupID)
 		}
 		s.closeGroup(loss.Survivor, update)
