@@ -373,10 +373,8 @@ func TestOldMetaMembersServeNothingAfterARecovery(t *testing.T) {
 
 func TestMetaOnOldCopiesOfItsDirectoriesWaitsForARecovery(t *testing.T) {
 	f := newFixtureWith(t, cluster.Options{MetaCount: 1, Flags: map[cluster.Role][]string{cluster.RoleMeta: {"--disable-balancer"}}})
-	member, copyPath := f.cluster.Metas[0], filepath.Join(t.TempDir(), "copy")
-	member.Kill()
-	require.NoError(t, os.CopyFS(copyPath, os.DirFS(member.DataDirectory)))
-	f.start(member)
+	member := f.cluster.Metas[0]
+	copyPath := f.copyDirectory(member)
 	for range 100 {
 		f.executeWithRetries("UPDATE items SET owner = -1 WHERE id = 0")
 	}

@@ -31,6 +31,16 @@ func (f *fixture) replaceDirectory(process *cluster.Process, path string) string
 	return savedPath
 }
 
+// copyDirectory restarts process, and returns the path of a copy of its directory.
+func (f *fixture) copyDirectory(process *cluster.Process) string {
+	process.Kill()
+	path := filepath.Join(f.t.TempDir(), "copy")
+	require.NoError(f.t, os.CopyFS(path, os.DirFS(process.DataDirectory)))
+	f.start(process)
+	require.NoError(f.t, f.cluster.WaitUntilReady(f.t.Context(), process))
+	return path
+}
+
 // executeWithRetries is for a statement that may be repeated, and that an election can fail.
 func (f *fixture) executeWithRetries(statement string) {
 	require.EventuallyWithT(f.t, func(t *assert.CollectT) {
@@ -154,10 +164,11 @@ func TestRecoveryKeepsTheOldRowsOfRewrittenTables(t *testing.T) {
 }
 
 func (f *fixture) waitForPlan(condition func(*admin.RecoveryPlan) bool) (plan *admin.RecoveryPlan) {
-	require.Eventually(f.t, func() bool {
+	require.EventuallyWithT(f.t, func(t *assert.CollectT) {
 		var err error
 		plan, err = f.PlanRecovery(f.t.Context())
-		return err == nil && condition(plan)
+		require.NoError(t, err)
+		require.True(t, condition(plan), "%+v", plan)
 	}, testTimeout, 100*time.Millisecond)
 	plan.WriteText(f.t.Output())
 	return plan
