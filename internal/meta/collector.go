@@ -1,9 +1,7 @@
 package meta
 
 import (
-	"cmp"
 	"context"
-	"math"
 	"sort"
 	"time"
 
@@ -55,9 +53,8 @@ func (c *collector) collect(ctx context.Context, now time.Time) error {
 	} else {
 		oldestSentAt, _ := l.gateways.getMinimum(now, func(last pin) uint64 { return last.request.OldestSentAt })
 		command.RecordWatermark = min(oldestSentAt, c.history.getTimestampAt(now.Add(-min(recordDelay, l.config.GCDelay))))
-		oldestPastRead, _ := l.gateways.getMinimum(now, func(last pin) uint64 { return cmp.Or(last.request.OldestPastRead, math.MaxUint64) })
-		l.oldestOpenSnapshot.Store(min(command.GcWatermark, oldestPastRead))
-		command.GcWatermark = min(command.GcWatermark, c.getOldestRetained(now, &view, oldestPastRead))
+		l.oldestOpenSnapshot.Store(min(command.GcWatermark, l.gateways.getOldestPastRead(now)))
+		command.GcWatermark = min(command.GcWatermark, c.getOldestRetained(now, &view))
 		command.SamplesClock = l.machine.IsClockSampleDue()
 	}
 	c.history.dropBelow(command.GcWatermark)

@@ -1,7 +1,9 @@
 package meta
 
 import (
+	"cmp"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -16,8 +18,13 @@ const (
 	retentionDiskDivisor = 5
 )
 
+func (t *gatewayTracker) getOldestPastRead(now time.Time) uint64 {
+	oldest, _ := t.getMinimum(now, func(last pin) uint64 { return cmp.Or(last.request.OldestPastRead, math.MaxUint64) })
+	return oldest
+}
+
 // getOldestRetained returns the timestamp at which reads of the past hold the GC watermark.
-func (c *collector) getOldestRetained(now time.Time, view *feed.View, oldestPastRead uint64) uint64 {
+func (c *collector) getOldestRetained(now time.Time, view *feed.View) uint64 {
 	l := c.leader
 	if c.inherited == nil {
 		c.inherited = estimateHistory(now, l.machine.ListClockChunks())
@@ -26,7 +33,7 @@ func (c *collector) getOldestRetained(now time.Time, view *feed.View, oldestPast
 		return max(c.history.getTimestampAt(moment), c.inherited.getTimestampAt(moment))
 	}
 	startTime := now.Add(-l.config.HistoryRetention)
-	oldest := max(oldestPastRead, getTimestampAt(startTime.Add(-l.config.MaxSnapshotAge)))
+	oldest := max(l.gateways.getOldestPastRead(now), getTimestampAt(startTime.Add(-l.config.MaxSnapshotAge)))
 	if l.config.HistoryRetention > 0 {
 		oldest = min(oldest, getTimestampAt(startTime.Add(-retentionMargin)))
 	}
