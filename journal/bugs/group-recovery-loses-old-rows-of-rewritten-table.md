@@ -8,5 +8,5 @@
   The mover sends no step of a move that has ended.
 - **Rejected:** Converting the rows into the table itself: that needs the `USING` expression and its session, and would revive rows that were deleted
   from intact groups. Forgetting a descriptor once all replicas have the new rows: a store can return on an old copy of its directory.
-- **Test:** `TestRecoveryKeepsTheOldRowsOfRewrittenTables`.
+- **Test:** `TestRecoveryKeepsTheOldRowsOfRewrittenTables` and `TestMoveThatARecoveryHasEndedIsNotFinished`.
 - **Cost:** The operator copies the rows back. Up to 4 MiB in meta. Rewrites from before cluster version 5, or before an erasure, are not covered.

@@ -240,3 +240,18 @@ func TestMemoryOfEitherStoreLimitsConcurrentTransfers(t *testing.T) {
 		require.Equal(t, expectedCount, runningCount, rowCounts)
 	}
 }
+
+func TestMoveThatARecoveryHasEndedIsNotFinished(t *testing.T) {
+	f := newMoverFixture(t, func(context.Context, *storepb.TransferRequest) storepb.Code { return storepb.Code_CODE_OK })
+	f.beginMove(false)
+	record := f.ListMoves()[0]
+	runner := &moveRunner{cluster: f.cluster, record: record, move: record.Move}
+	runner.decide(t.Context())
+	command := &metapb.BeginRecoveryCommand{}
+	for _, group := range f.GetView().Topology.ListGroups() {
+		command.Losses = append(command.Losses, &metapb.GroupLoss{Required: group.GetRequiredPosition(), Survivor: &metapb.Position{GroupId: group.Id}})
+	}
+	f.Run(metapb.MethodBeginRecovery, command, nil)
+	require.NoError(t, runner.finish(t.Context()))
+	require.Empty(t, f.switchTimestamps)
+}
