@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	"google.golang.org/protobuf/proto"
@@ -274,5 +275,5 @@ func (m *Machine) Clone() (*Machine, error) {
 		return nil, err
 	}
 	copied, err := decodeCheckpoint(data)
-	return &Machine{state: copied}, err
+	return &Machine{state: copied, timer: commitTimer{readWallClock: time.Now}}, err
 }

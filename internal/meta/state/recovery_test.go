@@ -10,6 +10,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/meta/state/statetest"
+	"ordex.invalid/ordex.git/internal/replication"
 )
 
 // recoverFromMetaLoss closes and searches groupIDs, of which none has lost entries itself.
@@ -73,4 +74,11 @@ func TestSearchDoesNotRestoreTheRangesOfADeletedIndex(t *testing.T) {
 	edits := rangemap.AppendEdits(nil, []rangemap.Edit{{Start: statetest.NewKey(1, 0), GroupID: 2}})
 	d.Run(metapb.MethodAdvanceRecovery, &metapb.AdvanceRecoveryCommand{Timestamp: d.GetRecovery().Timestamp, EndsSearch: true, RangeEdits: edits}, nil)
 	require.Nil(t, d.GetView().Ranges.GetIndex(1))
+}
+
+func TestCloneAppliesAnEntryOfALaterTerm(t *testing.T) {
+	clone, err := newUpgradedDriver(t).Clone()
+	require.NoError(t, err)
+	applied := clone.GetAppliedPosition()
+	require.NoError(t, clone.Apply([]replication.Entry{{Position: replication.Position{Term: applied.Term + 1, Index: applied.Index + 1}}}))
 }
