@@ -6,3 +6,5 @@
 - **Fix:** The lists belong to a stage, and all lists of a query together hold at most half of what it has reserved and a quarter of its budget. A reused chunk is cut to its contents, and operators whose buffers have grown are not reused. Charging idle buffers was not tried, since it would take memory from read-ahead.
 - **Test:** `TestRandomPlansHoldWhatTheyReserve`, `TestFinishedLookupsKeepNoBuffers` and `TestNestedTasksKeepNoBuffers` compare the live heap with the reservation.
 - **Cost:** Operators of correlated subqueries are built again more often. With 20,000 outer rows and `ORDER BY ... LIMIT 1`, the gateway took 2.2 s of CPU for six queries, against 1.4 to 1.7 s (three alternating runs on a busy machine). A page and an export differed by less than their noise.
+- **A wrong measurement:** The report's script still failed 2 of 10 runs. It read the heap's size after fetching a profile as text, of over 30 MB, and so counted that
+  garbage. In five paired readings it gave 14 to 27 MiB, against 11 to 12 MiB right after the collection. Release 0.4 holds 39 MiB by the corrected reading.

@@ -160,7 +160,7 @@ func (a *alternativesExpansion) next(isRequired bool) (event, error) {
 	case a.winner.isEnded:
 		return eventQueryEnd, nil
 	}
-	return a.winner.pipeline.root.next(isRequired)
+	return a.winner.pipeline.next(isRequired)
 }
 
 // runRound pulls each running branch until it waits. It reports whether another round can make progress.
@@ -208,7 +208,7 @@ func (a *alternativesExpansion) pullBranch(b *branch, isRequired bool) (hasWon b
 	}
 	for b.heldBytes < q.budget.limitBytes/32 && b.rows.rowCount < cmp.Or(a.demand.groupRows, math.MaxInt) {
 		a.inputRow.restore(q.row)
-		e, err := b.pipeline.root.next(isRequired)
+		e, err := b.pipeline.next(isRequired)
 		if e != eventRow || err != nil {
 			b.isEnded = e == eventQueryEnd && err == nil
 			return b.isEnded, err

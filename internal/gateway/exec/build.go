@@ -11,7 +11,7 @@ import (
 
 // buildPipeline creates the operators of stages, which start from outerRow.
 func (q *Query) buildPipeline(outerRow *heldRow, stages []*stage) *pipeline {
-	p := &pipeline{}
+	p := &pipeline{query: q, stages: stages}
 	p.root = q.appendOperators(p, &initialRow{query: q, outerRow: outerRow}, stages)
 	return p
 }
@@ -119,7 +119,7 @@ func (q *Query) buildExpansion(s *stage) expansion {
 
 func (q *Query) buildCollect(input operator, s *stage, presorted []plan.Column, collector collector) *collect {
 	return &collect{
-		input: input, query: q, depth: s.depth, collector: collector,
+		input: input, query: q, stage: s, collector: collector,
 		runs: runDetector{key: rowKey{columns: presorted}}, heldRow: newHeldRow(s.liveSlots),
 	}
 }
@@ -165,12 +165,12 @@ func (q *Query) buildNested(p *pipeline, input operator, s *stage, depth int, ou
 	p.operators = append(p.operators, begin)
 	step := s.step.(*plan.Nested)
 	return &groupEnd{
-		input: q.appendOperators(p, begin, s.children), begin: begin, query: q, kind: step.Kind, nestedSlots: s.outputSlots, maxMatchCount: step.MaxMatchCount,
+		input: q.appendOperators(p, begin, s.children), begin: begin, query: q, kind: step.Kind, stage: s, maxMatchCount: step.MaxMatchCount,
 	}
 }
 
 func (q *Query) buildNestedExpansion(s *stage, step *plan.Nested) expansion {
-	result := &nestedExpansion{query: q, pipeline: &pipeline{}, inputRow: newHeldRow(s.inputSlots)}
+	result := &nestedExpansion{query: q, pipeline: &pipeline{query: q}, inputRow: newHeldRow(s.inputSlots)}
 	result.pipeline.root = q.buildNested(result.pipeline, &initialRow{query: q, outerRow: &result.inputRow}, s, 1, s.inputSlots)
 	if !step.Memoize {
 		return result

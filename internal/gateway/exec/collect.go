@@ -32,7 +32,7 @@ type collector interface {
 type collect struct {
 	input     operator
 	query     *Query
-	depth     int
+	stage     *stage
 	collector collector
 	runs      runDetector
 	hasRows   bool
@@ -70,6 +70,7 @@ func (c *collect) next(isRequired bool) (event, error) {
 		c.heldEvent = eventPending
 		c.heldRow.restore(row)
 		if e != eventRow {
+			clearSlots(row, c.stage.ownSlots)
 			return e, nil
 		}
 		if isEmitted, err := c.addRow(); isEmitted || err != nil {
@@ -86,12 +87,14 @@ func (c *collect) takeInput(isRequired bool) (event, error) {
 			return eventPending, err
 		}
 		if e != eventRow || c.runs.startsRun(c.query.row) && c.hasRows {
-			c.heldEvent = e
+			if c.heldEvent = e; e != eventRow {
+				c.stage.clearGroupSlots(c.query.row, e)
+			}
 			c.heldRow.save(c.query.row)
 			if e == eventRow && c.runOrder != nil && !c.runOrder.precedes(c.query.row) {
 				return eventPending, sqlerror.New(pgerrcode.InternalError, "the input of an incremental sort is not ordered by its presorted keys")
 			}
-			c.outputEnd, err = c.collector.finish(int(e) == c.depth)
+			c.outputEnd, err = c.collector.finish(int(e) == c.stage.depth)
 			return eventPending, err
 		}
 		if isEmitted, err := c.addRow(); isEmitted || err != nil {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
 )
 
@@ -39,6 +40,8 @@ type stage struct {
 	slotOrder  slotOrder
 	// sharedStages are those of the source of a SharedScan.
 	sharedStages []*stage
+	// ownSlots lists the slots that the step writes itself.
+	ownSlots []int
 	// outputSlots lists the slots that the step or its children write, and that later steps read.
 	outputSlots []int
 	// keptSlots lists the slots that an Aggregate, a Sort, a HashJoin or a MergeUnion keeps of each row.
@@ -89,7 +92,8 @@ func (c *compiler) compileSteps(steps []plan.Step, groupStarts []int, rootDepth 
 		s.hasTasks = !hasOneInputRow && needsTasks(step)
 		s.estimates.replyBytes.Store(initialReplyBytes)
 		s.estimates.demandFactor.Store(demandUnit)
-		writtenSlots := getWrittenSlots(step)
+		s.ownSlots = getWrittenSlots(step)
+		writtenSlots := s.ownSlots
 		switch step := step.(type) {
 		case *plan.Nested:
 			if s.hasTasks {
@@ -103,7 +107,7 @@ func (c *compiler) compileSteps(steps []plan.Step, groupStarts []int, rootDepth 
 			writtenSlots = c.compileBranches(s, step.Branches)
 		case *plan.Iterate:
 			c.writtenCount++
-			c.slotOrder[step.Previous], s.outputSlots = c.writtenCount, []int{step.Previous}
+			c.slotOrder[step.Previous], s.outputSlots, s.ownSlots = c.writtenCount, []int{step.Previous}, []int{step.Previous}
 			s.children = c.compileSteps(step.Steps, []int{c.writtenCount}, 0)
 		case *plan.HashJoin:
 			s.children = c.compileSteps(step.Build, []int{0}, 0)
@@ -132,6 +136,17 @@ func (c *compiler) compileSteps(steps []plan.Step, groupStarts []int, rootDepth 
 		assignSections(stages)
 	}
 	return stages
+}
+
+// clearWrittenSlots follows the last row of stages or of one of their groups. The slots would otherwise keep values that are no longer reserved.
+func clearWrittenSlots(row []types.Datum, stages []*stage) {
+	for _, s := range stages {
+		clearSlots(row, s.ownSlots)
+		clearWrittenSlots(row, s.children)
+		for _, branch := range s.branches {
+			clearWrittenSlots(row, branch)
+		}
+	}
 }
 
 func hasLockingStage(stages []*stage) bool {

@@ -60,6 +60,7 @@ func (x *expand) stop() {
 	if x.isStarted {
 		x.isStarted = false
 		x.expansion.stop()
+		clear(x.inputRow.values)
 	}
 }
 
@@ -71,7 +72,6 @@ func (x *expand) skipGroup(depth int) {
 func (x *expand) close() {
 	x.stop()
 	x.expansion.close()
-	clear(x.inputRow.values)
 }
 
 // statelessExpansion provides the methods that an expansion without buffers does not need.

@@ -117,6 +117,32 @@ func TestFinishedLookupsKeepNoBuffers(t *testing.T) {
 	require.NoError(t, checkLiveHeap(t, b.compile(steps, counts...), s, 32<<20, math.MaxInt))
 }
 
+func TestFinishedSubqueriesKeepNoValues(t *testing.T) {
+	s := newUniformStorage(1, 2, 256<<10)
+	for _, name := range []string{"scalar aggregate", "scalar sort", "union"} {
+		t.Run(name, func(t *testing.T) {
+			b := &planBuilder{t: t}
+			var steps []plan.Step
+			union := &plan.MergeUnion{}
+			for range 64 {
+				scan, entry := b.newLookup(secondaryLayout, newInt(0), 1, idColumn)
+				fetch, fetched := b.newLookup(primaryLayout, entry[0], 1, payloadColumn)
+				function, err := expr.NewAggregate("max", []expr.Expr{fetched[0]})
+				require.NoError(t, err)
+				branch := []plan.Step{scan, fetch, &plan.Aggregate{Calls: []plan.AggregateCall{{Function: function, Slot: b.newColumn(types.Text).Slot}}}}
+				if name == "scalar sort" {
+					branch[2] = &plan.Sort{Keys: []plan.SortKey{{Column: plan.Column{Slot: fetched[0].Slot, Type: types.Text}}}}
+				}
+				steps, union.Branches = append(steps, &plan.Nested{Kind: plan.First, Steps: branch}), append(union.Branches, branch)
+			}
+			if name == "union" {
+				steps = []plan.Step{union}
+			}
+			require.NoError(t, checkLiveHeap(t, b.compile(steps), s, 64<<20, math.MaxInt))
+		})
+	}
+}
+
 func TestNestedTasksKeepNoBuffers(t *testing.T) {
 	s, b := newUniformStorage(100, 8, 1200), &planBuilder{t: t}
 	outer, outerRow := b.newLookup(secondaryLayout, newInt(0), 20, idColumn, rankColumn)

@@ -37,7 +37,7 @@ func (i *iterateExpansion) startRun(previous types.Datum) {
 
 func (i *iterateExpansion) next(isRequired bool) (event, error) {
 	for {
-		e, err := i.pipeline.root.next(isRequired)
+		e, err := i.pipeline.next(isRequired)
 		if e == eventRow && err == nil {
 			i.lastValue = i.query.row[i.step.Value].Clone()
 		}

@@ -78,7 +78,7 @@ func (m *mergeJoinExpansion) readMatch(isRequired bool) (event, error) {
 	row := m.query.row
 	for !m.isComplete {
 		if !m.hasBuildRow && !m.isEnded {
-			e, err := m.build.root.next(isRequired)
+			e, err := m.build.next(isRequired)
 			if err != nil || e == eventPending {
 				return eventPending, err
 			}

@@ -53,12 +53,14 @@ func (m *mergeUnionExpansion) next(isRequired bool) (event, error) {
 		input := &m.inputs[i]
 		if !input.hasHead && !input.isEnded {
 			m.inputRow.restore(row)
-			e, err := input.pipeline.root.next(isRequired)
+			e, err := input.pipeline.next(isRequired)
 			if err != nil || e == eventPending {
 				return eventPending, err
 			}
 			input.hasHead, input.isEnded = e == eventRow, e == eventQueryEnd
-			input.head.save(row)
+			if input.head.save(row); input.isEnded {
+				input.pipeline.close()
+			}
 		}
 		if input.hasHead && (first == nil || compareSortKeys(m.keys, input.head.values, first.head.values) < 0) {
 			first = input

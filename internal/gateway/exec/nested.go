@@ -28,6 +28,7 @@ func (b *groupBegin) next(isRequired bool) (event, error) {
 	if b.hasGroup {
 		b.hasGroup = false
 		b.outerRow.restore(b.query.row)
+		clear(b.outerRow.values)
 		return event(b.depth), nil
 	}
 	e, err := b.input.next(isRequired)
@@ -49,12 +50,11 @@ func (b *groupBegin) close() { clear(b.outerRow.values) }
 
 // groupEnd is the exit of a plan.Nested. It consumes the group ends of its depth and applies the join kind.
 type groupEnd struct {
-	input operator
-	begin *groupBegin
-	query *Query
-	kind  plan.NestedKind
-	// nestedSlots lists the slots that the nested steps write.
-	nestedSlots      []int
+	input            operator
+	begin            *groupBegin
+	query            *Query
+	stage            *stage
+	kind             plan.NestedKind
 	maxMatchCount    int
 	hasMatch         bool
 	needsInputToSkip bool
@@ -89,7 +89,10 @@ func (g *groupEnd) next(isRequired bool) (event, error) {
 			return e, err
 		}
 		hadMatch := g.hasMatch
-		g.hasMatch = e == eventRow
+		if g.hasMatch = e == eventRow; !g.hasMatch {
+			// This also gives a row without a match its NULLs.
+			clearWrittenSlots(g.query.row, g.stage.children)
+		}
 		switch {
 		case e == eventRow:
 			if hadMatch && g.kind == plan.Single {
@@ -102,7 +105,6 @@ func (g *groupEnd) next(isRequired bool) (event, error) {
 		case int(e) < depth:
 			return e, nil
 		case !hadMatch && g.kind != plan.Inner && g.kind != plan.Semi:
-			clearSlots(g.query.row, g.nestedSlots)
 			return eventRow, nil
 		}
 	}

@@ -7,7 +7,9 @@ import (
 
 // pipeline is a chain of operators that can be opened and closed many times in one query.
 type pipeline struct {
-	root operator
+	query  *Query
+	stages []*stage
+	root   operator
 	// operators has those that the pipeline closes. No other pipeline lists them.
 	operators []operator
 	// lookups also has those of its sections, which can start each other's reads.
@@ -30,6 +32,14 @@ func (p *pipeline) open(demand demand) {
 	}
 	p.isOpen = true
 	p.root.open(demand)
+}
+
+func (p *pipeline) next(isRequired bool) (event, error) {
+	e, err := p.root.next(isRequired)
+	if e == eventQueryEnd {
+		clearWrittenSlots(p.query.row, p.stages)
+	}
+	return e, err
 }
 
 func (p *pipeline) discardReadAhead() {
@@ -70,7 +80,7 @@ func (q *Query) pullShared(p *pipeline, expectedRowCount int, isRequired bool, a
 		p.open(demand{totalRows: expectedRowCount, groupRows: expectedRowCount})
 	}
 	for {
-		e, err := p.root.next(isRequired)
+		e, err := p.next(isRequired)
 		if err == nil && e == eventRow {
 			err = addRow()
 		}
@@ -123,7 +133,7 @@ func (n *nestedExpansion) start() error {
 }
 
 func (n *nestedExpansion) next(isRequired bool) (event, error) {
-	return n.pipeline.root.next(isRequired)
+	return n.pipeline.next(isRequired)
 }
 func (n *nestedExpansion) discardReadAhead() { n.pipeline.discardReadAhead() }
 func (n *nestedExpansion) stop()             { n.pipeline.close() }

@@ -124,7 +124,7 @@ func (c *concurrentExpand) addProgress(p *progress) {
 
 func (c *collect) addProgress(p *progress) {
 	switch _, isDistinct := c.collector.(*distinct); {
-	case isDistinct || c.depth > 0 || len(c.runs.key.columns) > 0:
+	case isDistinct || c.stage.depth > 0 || len(c.runs.key.columns) > 0:
 	case c.heldEvent == eventPending:
 		p.isBlocking = true
 		if passedFraction := float64(p.passedRowCount) / float64(max(p.neededRowCount, 1)); passedFraction > p.fraction {

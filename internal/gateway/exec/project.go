@@ -16,6 +16,10 @@ func (p *project) close() { p.values.release(p.query) }
 
 func (p *project) next(isRequired bool) (event, error) {
 	e, err := p.operator.next(isRequired)
+	if e >= eventQueryEnd && p.values.heldBytes > 0 {
+		clearSlots(p.query.row, p.step.Slots)
+		p.values.release(p.query)
+	}
 	if e != eventRow || err != nil {
 		return e, err
 	}

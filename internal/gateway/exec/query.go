@@ -193,7 +193,7 @@ func (q *Query) Next(ctx context.Context) ([]types.Datum, error) {
 func (q *Query) pullRow() ([]types.Datum, error) {
 	for q.err == nil && !q.isEnded {
 		var e event
-		e, q.err = q.pipeline.root.next(true)
+		e, q.err = q.pipeline.next(true)
 		if q.err != nil {
 			break
 		}
