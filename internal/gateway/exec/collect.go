@@ -24,6 +24,7 @@ type collector interface {
 	emit(index int) error
 	// reset discards the run.
 	reset()
+	// close follows reset, and gives up large buffers. Another run may follow.
 	close()
 }
 
@@ -71,6 +72,7 @@ func (c *collect) next(isRequired bool) (event, error) {
 		c.heldRow.restore(row)
 		if e != eventRow {
 			clearSlots(row, c.stage.ownSlots)
+			c.dropBuffers()
 			return e, nil
 		}
 		if isEmitted, err := c.addRow(); isEmitted || err != nil {
@@ -128,6 +130,11 @@ func (c *collect) skipGroup(depth int) {
 
 func (c *collect) close() {
 	c.discardRun()
+	c.dropBuffers()
+}
+
+// dropBuffers follows the end of a group. No account pays for the copies of a wide row's keys.
+func (c *collect) dropBuffers() {
 	c.collector.close()
 	clear(c.heldRow.values)
 	c.runs.key.close()

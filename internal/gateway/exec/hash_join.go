@@ -180,7 +180,12 @@ func (h *hashJoinExpansion) open(output demand) {
 	}
 }
 
-func (h *hashJoinExpansion) stop() {}
+// stop gives up the copy of a wide key, for which no account pays.
+func (h *hashJoinExpansion) stop() {
+	if cap(h.probeKey.buffer) > maxBlockBytes {
+		h.probeKey.close()
+	}
+}
 
 func (h *hashJoinExpansion) close() {
 	h.cursor.Close()

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -119,7 +120,7 @@ func TestFinishedLookupsKeepNoBuffers(t *testing.T) {
 
 func TestFinishedSubqueriesKeepNoValues(t *testing.T) {
 	s := newUniformStorage(1, 2, 256<<10)
-	for _, name := range []string{"scalar aggregate", "scalar sort", "union"} {
+	for _, name := range []string{"scalar aggregate", "scalar distinct", "union"} {
 		t.Run(name, func(t *testing.T) {
 			b := &planBuilder{t: t}
 			var steps []plan.Step
@@ -130,8 +131,8 @@ func TestFinishedSubqueriesKeepNoValues(t *testing.T) {
 				function, err := expr.NewAggregate("max", []expr.Expr{fetched[0]})
 				require.NoError(t, err)
 				branch := []plan.Step{scan, fetch, &plan.Aggregate{Calls: []plan.AggregateCall{{Function: function, Slot: b.newColumn(types.Text).Slot}}}}
-				if name == "scalar sort" {
-					branch[2] = &plan.Sort{Keys: []plan.SortKey{{Column: plan.Column{Slot: fetched[0].Slot, Type: types.Text}}}}
+				if name == "scalar distinct" {
+					branch = slices.Insert(branch, 2, plan.Step(&plan.Distinct{Keys: []plan.Column{{Slot: fetched[0].Slot, Type: types.Text}}}))
 				}
 				steps, union.Branches = append(steps, &plan.Nested{Kind: plan.First, Steps: branch}), append(union.Branches, branch)
 			}
