@@ -90,7 +90,7 @@ func (q *Query) buildExpansion(s *stage) expansion {
 		if step.Terms != nil {
 			return &termScan{fetcher: q.getFetcher(s), stage: s}
 		}
-		return &mergeExpansion{fetcher: q.getFetcher(s), spanAccount: q.newAccount(s, memoryForRows)}
+		return &mergeLookup{mergeExpansion: mergeExpansion{fetcher: q.getFetcher(s), spanAccount: q.newAccount(s, memoryForRows)}, stage: s}
 	case *plan.Values:
 		return &valuesExpansion{query: q, step: step}
 	case *plan.Generate:

@@ -135,3 +135,15 @@ func TestReadAheadIsNotFetchedAgainWhileATableGrows(t *testing.T) {
 		require.Less(t, d.storage.keysRead, 2*rowCount*11/10)
 	}
 }
+
+func TestMergeOfManySpansFitsASmallBudget(t *testing.T) {
+	const spanCount = 400
+	f := newParentFixture(t, spanCount, 30, getChildRank)
+	for _, isReverse := range []bool{false, true} {
+		merge, ids := f.newLookup(secondaryLayout, newInt(0), spanCount, idColumn)
+		merge.Merge, merge.Reverse = true, isReverse
+		for _, steps := range [][]plan.Step{{merge}, {merge, newLimit(3)}, {merge, newLimit(900)}} {
+			f.requireReferenceResult(steps, Options{BudgetBytes: 64 << 10}, ids[0])
+		}
+	}
+}

@@ -40,11 +40,12 @@ func (m *mergeExpansion) open(demand demand) {
 	m.demand = demand
 }
 
-func (m *mergeExpansion) start() error {
-	if err := m.step.Spans.AppendSpans(m.query.context, m.query.row, &m.spans); err != nil {
-		return err
+// getMergeBytes returns the memory that a merge of spans needs besides its replies. A cursor also keeps a resume key.
+func getMergeBytes(spans []plan.Span) (byteCount int) {
+	for _, span := range spans {
+		byteCount += 2*int(span.End-span.Start) + positionOverheadBytes
 	}
-	return m.startSpans()
+	return byteCount
 }
 
 func (m *mergeExpansion) startSpans() error {
@@ -52,8 +53,7 @@ func (m *mergeExpansion) startSpans() error {
 	if spanCount == 0 {
 		return nil
 	}
-	// A cursor also keeps a resume key.
-	byteCount := 2*len(m.spans.Keys) + spanCount*positionOverheadBytes
+	byteCount := getMergeBytes(m.spans.List)
 	if err := m.spanAccount.reserve(m.query.ctx, byteCount); err != nil {
 		return err
 	}
