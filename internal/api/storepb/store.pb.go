@@ -1079,7 +1079,7 @@ type PrepareRequest struct {
 	// escrow_updates are in strictly ascending key order.
 	EscrowUpdates []*EscrowUpdate `protobuf:"bytes,30,rep,name=escrow_updates,json=escrowUpdates,proto3" json:"escrow_updates,omitempty"`
 	// locks_escrow_updates is added by the leader, from cluster version 5 on. Each update then gets an intent in its own
-	// prepare, even if an earlier one holds the key.
+	// prepare, even if an earlier one holds the key. A conflict with a deletion also leaves no lock.
 	LocksEscrowUpdates bool `protobuf:"varint,31,opt,name=locks_escrow_updates,json=locksEscrowUpdates,proto3" json:"locks_escrow_updates,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

@@ -155,7 +155,8 @@ func (c *Command) checkWrites(request *storepb.PrepareRequest, writes []storepb.
 		if isConflict && !request.LocksOnConflict {
 			return nil, conflict
 		}
-		if len(held.blockers) > 0 {
+		// The next attempt will not find a deleted row, whose lock would only block inserts. KEY SHARE ends the restarts of ON CONFLICT DO NOTHING.
+		if len(held.blockers) > 0 || isConflict && !exists && write.Kind != storepb.LockKeyShare && isVersion5(request) {
 			continue
 		}
 		if isConflict {

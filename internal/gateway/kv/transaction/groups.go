@@ -109,11 +109,27 @@ func (s *groupSet) listAfter(sequence uint32) (requests []*storepb.UndoRequest) 
 	defer s.mutex.Unlock()
 	for groupID, group := range s.groups {
 		mayHaveIntents := group.sequence > sequence || group.unansweredCount > 0
-		if mayHaveIntents || group.acquireCount > 0 && group.lockSequence > sequence {
+		if mayHaveIntents || group.hasLocksAfter(sequence) {
 			requests = append(requests, &storepb.UndoRequest{GroupId: groupID, SetsFence: group.unansweredCount > 0, HasNoIntents: !mayHaveIntents})
 		}
 	}
 	return requests
+}
+
+// listLocksAfter is listAfter for requests that leave all intents as they are.
+func (s *groupSet) listLocksAfter(sequence uint32) (requests []*storepb.UndoRequest) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for groupID, group := range s.groups {
+		if group.hasLocksAfter(sequence) {
+			requests = append(requests, &storepb.UndoRequest{GroupId: groupID, HasNoIntents: true})
+		}
+	}
+	return requests
+}
+
+func (g groupWrites) hasLocksAfter(sequence uint32) bool {
+	return g.acquireCount > 0 && g.lockSequence > sequence
 }
 
 // listIDs returns the groups that may have intents or locks.

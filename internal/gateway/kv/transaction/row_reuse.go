@@ -209,8 +209,19 @@ func (t *Transaction) checkAttempt() error {
 // restartWithoutUndo follows an attempt with isComplete.
 func (t *Transaction) restartWithoutUndo() {
 	ended, start := t.reuse, t.statement.start
+	after, through := start.sequence, t.sequence
 	start.sequence = t.sequence
 	t.startUndo(start, true)
+	previous := t.getLastTask()
+	t.startTask(0, func(ctx context.Context) error {
+		if previous != nil {
+			if <-previous.done; previous.err != nil {
+				return previous.err
+			}
+		}
+		// The leaders release the rows that the attempt has waited for and found deleted.
+		return t.sendUndo(ctx, t.groups.listLocksAfter(after), after, through, true)
+	})
 	rowCount := ended.earlierRowCount + ended.newRowCount
 	t.reuse = rowReuse{
 		earlier: append(ended.earlier, ended.current), earlierRowCount: rowCount,

@@ -87,7 +87,10 @@ func (t *Transaction) release(ctx context.Context, after, through uint32) error 
 // were sent and not answered. A failed or canceled statement leaves an unknown subset of its writes in
 // the groups, and more may arrive later.
 func (t *Transaction) undo(ctx context.Context, after, through uint32, keepsLocks bool) error {
-	requests := t.groups.listAfter(after)
+	return t.sendUndo(ctx, t.groups.listAfter(after), after, through, keepsLocks)
+}
+
+func (t *Transaction) sendUndo(ctx context.Context, requests []*storepb.UndoRequest, after, through uint32, keepsLocks bool) error {
 	for len(requests) > 0 {
 		calls := make([]*route.LeaderCall, len(requests))
 		for i, request := range requests {

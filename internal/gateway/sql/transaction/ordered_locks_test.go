@@ -93,6 +93,21 @@ func TestWaitingStatementHoldsNoIndexEntryOrLaterRow(t *testing.T) {
 	}
 }
 
+func TestRestartedLargeDeleteReleasesRowsThatAreGone(t *testing.T) {
+	t.Parallel()
+	dsns := sqltest.StartCluster(t).DSNs
+	c := clientPair{sqltest.Connect(t, dsns[0]), sqltest.Connect(t, dsns[1]), sqltest.Connect(t, dsns[1]), t, dsns[1]}
+	c.first.MustRun("CREATE TABLE items (id int PRIMARY KEY, body text); CREATE INDEX ON items (body)")
+	// The deletion of the wide rows exceeds 4 MiB, and so keeps its writes through the restart.
+	for _, test := range []struct{ rowCount, bodyLength int }{{20000, 1}, {6000, 1000}} {
+		c.first.MustRun(fmt.Sprintf("INSERT INTO items SELECT i, repeat('x', %d) FROM generate_series(1, %d) i", test.bodyLength, test.rowCount))
+		c.first.MustRun("BEGIN; DELETE FROM items WHERE id % 100 = 0")
+		c.expectAfterWait(c.second, "BEGIN; DELETE FROM items", fmt.Sprint("BEGIN\nDELETE ", test.rowCount*99/100), func() { c.first.MustRun("COMMIT") })
+		c.first.Expect(fmt.Sprintf("INSERT INTO items SELECT generate_series(100, %d, 100)", test.rowCount), fmt.Sprint("INSERT 0 ", test.rowCount/100))
+		c.second.MustRun("COMMIT; DELETE FROM items")
+	}
+}
+
 func TestVictimOfADeadlockLocksInKeyOrder(t *testing.T) {
 	t.Parallel()
 	dsns := sqltest.StartCluster(t).DSNs
