@@ -60,7 +60,7 @@ func (p *portal) run(maxRowCount int64, isSyncNext bool) (err error) {
 		p.transaction.ResumeUpdates()
 	}
 	if err == nil {
-		err = p.sendResult(maxRowCount)
+		err = p.sendResult(maxRowCount, isSyncNext)
 	}
 	if err != nil {
 		p.fail()
@@ -214,14 +214,14 @@ func (p *portal) getQueryOptions(isWriting, isAnalyzed bool) exec.Options {
 	return options
 }
 
-func (p *portal) sendResult(maxRowCount int64) error {
+func (p *portal) sendResult(maxRowCount int64, isSyncNext bool) error {
 	if p.columns == nil && p.finalError != nil {
 		return p.finalError
 	} else if p.columns == nil {
 		if p.command != "" {
 			p.finalError = errPortalFinished
 		}
-		return p.client.SendCompletion(p.command, p.rowCount)
+		return p.sendCompletion(isSyncNext)
 	}
 	p.client.BeginRows(p.columns, p.resultFormats, &p.context.Environment)
 	ctx := p.getContext()
@@ -244,7 +244,7 @@ func (p *portal) sendResult(maxRowCount int64) error {
 			if p.countsSentRows {
 				p.rowCount = sentCount
 			}
-			return p.client.SendCompletion(p.command, p.rowCount)
+			return p.sendCompletion(isSyncNext)
 		case ctx.Err() != nil && !p.isCommitted:
 			return p.backend.GetCancellation()
 		}
@@ -260,6 +260,15 @@ func (p *portal) sendResult(maxRowCount int64) error {
 			return err
 		}
 	}
+}
+
+func (p *portal) sendCompletion(isSyncNext bool) error {
+	if isSyncNext {
+		if err := p.transaction.ConfirmLocksBeforeCompletion(p.getContext()); err != nil {
+			return err
+		}
+	}
+	return p.client.SendCompletion(p.command, p.rowCount)
 }
 
 // recordStatement adds the statement that has just ended to the metrics and the slow-query log.

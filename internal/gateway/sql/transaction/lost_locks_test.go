@@ -23,6 +23,9 @@ func TestLostAdvisoryLocksFailSchemaChangesAndImports(t *testing.T) {
 	sqltest.Connect(t, c.DSNs[0]).WaitUntil("SELECT count(*) FROM numbers", "0")
 
 	holder.Expect("SELECT count(*) FROM numbers", "0\nERROR 55000")
+	// No command tag precedes the error.
+	holder.Expect("COPY numbers TO STDOUT", "\nERROR 55000")
+	holder.Expect("SELECT 1; SET application_name = 'report'", "1\nERROR 55000")
 	holder.Expect("CREATE INDEX ON numbers (value)", "ERROR 55000")
 	holder.Expect("CALL ordex_join_import('numbers', 0, 1, 1, 'fingerprint')", "ERROR 55000")
 	for _, call := range []string{"pg_try_advisory_lock(1)", "pg_try_advisory_xact_lock(1)", "setval('counter', 500)"} {

@@ -120,6 +120,16 @@ func (t *Transaction) LockSequence(ctx context.Context, id uint32) error {
 	return t.useSequenceAtVersion3(ctx, id)
 }
 
+// ConfirmLocksBeforeCompletion precedes the command tag of an implicit transaction's last statement, which a client takes for its success.
+func (t *Transaction) ConfirmLocksBeforeCompletion(ctx context.Context) error {
+	if t.GetStatus() != StatusIdle || t.HasChanges() {
+		return nil
+	}
+	err := t.confirmLocks(ctx)
+	t.locks.needsConfirmation = t.locks.needsConfirmation && err != nil
+	return err
+}
+
 // confirmLocks ends a transaction without a commit record, and fails if it has lost a lock. A lock that a statement has implied needs
 // no call unless the transaction may have seen what followed its loss.
 func (t *Transaction) confirmLocks(ctx context.Context) error {
