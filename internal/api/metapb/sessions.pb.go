@@ -133,9 +133,12 @@ type SessionSignal struct {
 	// cancel_key, if present, must be that of the session. It is absent if the sender is authenticated.
 	CancelKey []byte `protobuf:"bytes,3,opt,name=cancel_key,json=cancelKey,proto3,oneof" json:"cancel_key,omitempty"`
 	// Unless role_ids is empty, the session must be that of one of these roles, and not of a superuser.
-	RoleIds       []uint32 `protobuf:"varint,4,rep,packed,name=role_ids,json=roleIds,proto3" json:"role_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RoleIds []uint32 `protobuf:"varint,4,rep,packed,name=role_ids,json=roleIds,proto3" json:"role_ids,omitempty"`
+	// exported_timestamp, unless 0, cancels nothing. is_signaled then reports whether the session still exports that snapshot.
+	// From cluster version 5 on.
+	ExportedTimestamp uint64 `protobuf:"varint,5,opt,name=exported_timestamp,json=exportedTimestamp,proto3" json:"exported_timestamp,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SessionSignal) Reset() {
@@ -194,6 +197,13 @@ func (x *SessionSignal) GetRoleIds() []uint32 {
 		return x.RoleIds
 	}
 	return nil
+}
+
+func (x *SessionSignal) GetExportedTimestamp() uint64 {
+	if x != nil {
+		return x.ExportedTimestamp
+	}
+	return 0
 }
 
 type SessionsReply struct {
@@ -651,7 +661,7 @@ const file_internal_api_metapb_sessions_proto_rawDesc = "" +
 	"\x11resets_contention\x18\a \x01(\bR\x10resetsContention\x12\x1f\n" +
 	"\vlists_usage\x18\b \x01(\bR\n" +
 	"listsUsage\x12!\n" +
-	"\fresets_usage\x18\t \x01(\bR\vresetsUsageJ\x04\b\x05\x10\x06\"\x9c\x01\n" +
+	"\fresets_usage\x18\t \x01(\bR\vresetsUsageJ\x04\b\x05\x10\x06\"\xcb\x01\n" +
 	"\rSessionSignal\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x05R\tprocessId\x12\x1e\n" +
@@ -660,7 +670,8 @@ const file_internal_api_metapb_sessions_proto_rawDesc = "" +
 	"terminates\x12\"\n" +
 	"\n" +
 	"cancel_key\x18\x03 \x01(\fH\x00R\tcancelKey\x88\x01\x01\x12\x19\n" +
-	"\brole_ids\x18\x04 \x03(\rR\aroleIdsB\r\n" +
+	"\brole_ids\x18\x04 \x03(\rR\aroleIds\x12-\n" +
+	"\x12exported_timestamp\x18\x05 \x01(\x04R\x11exportedTimestampB\r\n" +
 	"\v_cancel_key\"\xee\x03\n" +
 	"\rSessionsReply\x12/\n" +
 	"\bsessions\x18\x01 \x03(\v2\x13.ordex.meta.SessionR\bsessions\x12\x1f\n" +

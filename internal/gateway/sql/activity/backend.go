@@ -48,7 +48,7 @@ type Backend struct {
 	// role is the session user, as it was at the login.
 	role     *catalog.Object
 	openTime time.Time
-	// transaction is used only for its status, ID, used sequences and written tables, which are atomic.
+	// transaction is used only for its status, ID, used sequences, written tables and exports, which are atomic.
 	transaction *transaction.Transaction
 	// lockWaits caches the waits of all sessions, by process ID, for the running statement.
 	lockWaits map[int32]*metapb.LockStatus

@@ -175,6 +175,8 @@ func (r *Registry) signalLocalSession(signal *metapb.SessionSignal) *metapb.Sess
 	switch {
 	case target == nil || signal.CancelKey != nil && subtle.ConstantTimeCompare(signal.CancelKey, target.CancelKey[:]) != 1:
 		return &metapb.SessionsReply{}
+	case signal.ExportedTimestamp != 0:
+		return &metapb.SessionsReply{IsSignaled: target.transaction.IsExporting(signal.ExportedTimestamp)}
 	case len(signal.RoleIds) > 0 && (target.role.Role.IsSuperuser || !slices.Contains(signal.RoleIds, target.role.ID)):
 		return &metapb.SessionsReply{IsDenied: true}
 	case signal.Terminates:

@@ -31,7 +31,7 @@ func (s *Session) closeReplication() {
 
 func (s *Session) releaseSlotSnapshot() {
 	if s.slotSnapshot != nil {
-		transaction.ReleaseExportedSnapshot(s.slotSnapshot)
+		s.transaction.ReleaseSlotSnapshot(s.slotSnapshot)
 		s.slotSnapshot = nil
 	}
 }
@@ -129,7 +129,7 @@ func (s *Session) createSlot(command publisher.Command) (result commandResult, e
 		s.slotSnapshot = s.engine.services.Client.NewReader()
 		err = s.slotSnapshot.Begin(ctx)
 		timestamp = s.slotSnapshot.Snapshot().Timestamp
-		snapshotName = types.NewText(s.transaction.FormatSnapshotName(timestamp))
+		snapshotName = types.NewText(s.transaction.ExportSlotSnapshot(s.slotSnapshot, s.backend.ProcessID))
 	}
 	if err != nil {
 		return result, err

@@ -38,7 +38,7 @@ func (p *portal) runShow(name string) error {
 func (p *portal) runSet(node *pg.VariableSetStmt) error {
 	p.command = "SET"
 	if node.Kind == pg.VariableSetKind_VAR_SET_MULTI && node.Name == settings.SnapshotClause {
-		return p.transaction.ImportSnapshot(p.getContext(), node.Args[0].GetAConst().GetSval().GetSval())
+		return p.transaction.ImportSnapshot(p.getContext(), node.Args[0].GetAConst().GetSval().GetSval(), p.engine.registry.Signal)
 	}
 	if node.Kind == pg.VariableSetKind_VAR_RESET || node.Kind == pg.VariableSetKind_VAR_RESET_ALL {
 		p.command = "RESET"

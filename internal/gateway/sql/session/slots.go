@@ -45,7 +45,7 @@ func (h functionHost) GetCurrentLSN() (uint64, error) {
 }
 
 func (h functionHost) ExportSnapshot() (string, error) {
-	return h.transaction.ExportSnapshot(h.getContext())
+	return h.transaction.ExportSnapshot(h.getContext(), h.backend.ProcessID)
 }
 
 func (h functionHost) GetExternalTransactionID() (uint64, error) {

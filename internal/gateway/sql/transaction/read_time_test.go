@@ -137,10 +137,29 @@ func TestSnapshotThatWasNeverExportedIsRefused(t *testing.T) {
 	exporter.MustRun("CREATE TABLE items (id int)")
 	exporter.MustRun("INSERT INTO items VALUES (1)")
 	exporter.MustRun("BEGIN")
-	var checksum, timestamp uint64
-	_, err := fmt.Sscanf(exporter.MustRun("SELECT pg_export_snapshot()"), "%X-%X-1", &checksum, &timestamp)
+	var checksum, timestamp, processID uint64
+	_, err := fmt.Sscanf(exporter.MustRun("SELECT pg_export_snapshot()"), "%X-%X-%d", &checksum, &timestamp, &processID)
 	require.NoError(t, err)
-	const importSnapshot = "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '%08X-%08X-1'; ROLLBACK"
-	importer.Expect(fmt.Sprintf(importSnapshot, checksum, timestamp), "BEGIN\nSET\nROLLBACK")
-	importer.Expect(fmt.Sprintf(importSnapshot, checksum, timestamp-1), "BEGIN\nERROR 42704")
+	const importSnapshot = "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '%08X-%08X-%d'; ROLLBACK"
+	importer.Expect(fmt.Sprintf(importSnapshot, checksum, timestamp, processID), "BEGIN\nSET\nROLLBACK")
+	importer.Expect(fmt.Sprintf(importSnapshot, checksum, timestamp-1, processID), "BEGIN\nERROR 42704")
+}
+
+func TestSnapshotOfAnEndedExporterIsRefused(t *testing.T) {
+	t.Parallel()
+	dsns := startClusterWithHistory(t).DSNs
+	exporter := sqltest.Connect(t, dsns[0])
+	exporter.MustRun("CREATE TABLE items (id int)")
+	expectImport := func(name, expected string) {
+		for _, dsn := range dsns {
+			sqltest.Connect(t, dsn).Expect("BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '"+name+"'", "BEGIN\n"+expected)
+		}
+	}
+	for _, ending := range []string{"COMMIT", "ROLLBACK", "INSERT INTO items VALUES (1); COMMIT; BEGIN; SELECT pg_export_snapshot()"} {
+		exporter.MustRun("BEGIN")
+		name := exporter.MustRun("SELECT pg_export_snapshot()")
+		expectImport(name, "SET")
+		exporter.MustRun(ending)
+		expectImport(name, "ERROR 42704")
+	}
 }

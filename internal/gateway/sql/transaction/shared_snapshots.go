@@ -16,14 +16,14 @@ import (
 )
 
 const (
-	// snapshotNameFormat takes a checksum and a timestamp.
-	snapshotNameFormat = "%08X-%08X-1"
+	// snapshotNameFormat takes a checksum, a timestamp and the exporter's process ID.
+	snapshotNameFormat = "%08X-%08X-%d"
 	// exportPinDelay keeps an exported snapshot after its transaction, until the heartbeats of the importers have pinned it.
 	exportPinDelay = 5 * metapb.HeartbeatInterval
 )
 
 // ExportSnapshot returns a name for the current snapshot, and pins that until the transaction ends.
-func (t *Transaction) ExportSnapshot(ctx context.Context) (name string, err error) {
+func (t *Transaction) ExportSnapshot(ctx context.Context, processID int32) (name string, err error) {
 	if len(t.savepoints) > 0 {
 		return "", sqlerror.New(pgerrcode.ActiveSQLTransaction, "cannot export a snapshot from a subtransaction")
 	}
@@ -35,29 +35,48 @@ func (t *Transaction) ExportSnapshot(ctx context.Context) (name string, err erro
 	}
 	if count := len(t.exportedSnapshots); count == 0 || t.reader.Snapshot().Timestamp < t.exportedSnapshots[count-1].Snapshot().Timestamp {
 		t.exportedSnapshots = append(t.exportedSnapshots, t.reader.Clone())
+		t.oldestExportedTimestamp.Store(t.reader.Snapshot().Timestamp)
 	}
-	return t.FormatSnapshotName(t.reader.Snapshot().Timestamp), nil
+	return t.formatSnapshotName(t.reader.Snapshot().Timestamp, processID), nil
 }
 
-// FormatSnapshotName returns the argument of ImportSnapshot for timestamp. Its checksum covers the cluster's ID, so no other
-// name follows from it. The gateways of release 0.4 expect a part of that ID instead.
-func (t *Transaction) FormatSnapshotName(timestamp uint64) string {
+// ExportSlotSnapshot returns a name for the snapshot of reader, which stays exported until ReleaseSlotSnapshot.
+func (t *Transaction) ExportSlotSnapshot(reader *kv.Reader, processID int32) string {
+	t.slotTimestamp.Store(reader.Snapshot().Timestamp)
+	return t.formatSnapshotName(reader.Snapshot().Timestamp, processID)
+}
+
+// ReleaseSlotSnapshot ends the reader of ExportSlotSnapshot.
+func (t *Transaction) ReleaseSlotSnapshot(reader *kv.Reader) {
+	t.slotTimestamp.Store(0)
+	releaseExportedSnapshot(reader)
+}
+
+// IsExporting reports whether the session's exports include the snapshot at timestamp. Any goroutine may call it.
+func (t *Transaction) IsExporting(timestamp uint64) bool {
+	oldest := t.oldestExportedTimestamp.Load()
+	return oldest != 0 && oldest <= timestamp || timestamp == t.slotTimestamp.Load()
+}
+
+// formatSnapshotName returns the argument of ImportSnapshot. Its checksum covers the cluster's ID, so no other name
+// follows from it. The gateways of release 0.4 expect a part of that ID instead, and no process ID.
+func (t *Transaction) formatSnapshotName(timestamp uint64, processID int32) string {
 	node := t.services.Client.Node
-	checksum := uint32(node.ClusterID())
-	if node.GetClusterVersion() >= version.Correctness {
-		digest := sha256.Sum256(fmt.Appendf(nil, "%d %d", uint64(node.ClusterID()), timestamp))
-		checksum = binary.BigEndian.Uint32(digest[:])
+	if node.GetClusterVersion() < version.Correctness {
+		return fmt.Sprintf(snapshotNameFormat, uint32(node.ClusterID()), timestamp, 1)
 	}
-	return fmt.Sprintf(snapshotNameFormat, checksum, timestamp)
+	digest := sha256.Sum256(fmt.Appendf(nil, "%d %d %d", uint64(node.ClusterID()), timestamp, processID))
+	return fmt.Sprintf(snapshotNameFormat, binary.BigEndian.Uint32(digest[:]), timestamp, processID)
 }
 
-// ReleaseExportedSnapshot ends a reader whose snapshot other sessions may have imported.
-func ReleaseExportedSnapshot(reader *kv.Reader) { time.AfterFunc(exportPinDelay, reader.End) }
+// releaseExportedSnapshot ends a reader whose snapshot other sessions may have imported.
+func releaseExportedSnapshot(reader *kv.Reader) { time.AfterFunc(exportPinDelay, reader.End) }
 
 func (t *Transaction) endSnapshotSharing() {
 	for _, reader := range t.exportedSnapshots {
-		ReleaseExportedSnapshot(reader)
+		releaseExportedSnapshot(reader)
 	}
+	t.oldestExportedTimestamp.Store(0)
 	t.importedTimestamp, t.exportedSnapshots = 0, nil
 }
 
@@ -83,13 +102,22 @@ func (t *Transaction) FixSnapshot(ctx context.Context) (timestamp uint64, err er
 	return t.reader.Snapshot().Timestamp, t.UseSnapshot(ctx)
 }
 
-// ImportSnapshot runs SET TRANSACTION SNAPSHOT.
-func (t *Transaction) ImportSnapshot(ctx context.Context, name string) error {
+// ImportSnapshot runs SET TRANSACTION SNAPSHOT. sendSignal reaches the exporting session.
+func (t *Transaction) ImportSnapshot(ctx context.Context, name string, sendSignal func(context.Context, *metapb.SessionSignal) (bool, error)) error {
 	if err := t.CheckSnapshotChoice("SET TRANSACTION SNAPSHOT"); err != nil {
 		return err
 	}
 	var timestamp uint64
-	if _, err := fmt.Sscanf(name, "%X-%X-1", new(uint32), &timestamp); err == nil && timestamp != 0 && name == t.FormatSnapshotName(timestamp) {
+	var processID int32
+	_, err := fmt.Sscanf(name, "%X-%X-%d", new(uint32), &timestamp, &processID)
+	isExported := err == nil && timestamp != 0 && name == t.formatSnapshotName(timestamp, processID)
+	// Below cluster version 5, all processes give the same name.
+	if isExported && name != t.formatSnapshotName(timestamp, 0) {
+		isExported, err = sendSignal(ctx, &metapb.SessionSignal{ProcessId: processID, ExportedTimestamp: timestamp})
+		// The exporter of a gateway that does not answer may still be open.
+		isExported = isExported || err != nil
+	}
+	if isExported {
 		t.importedTimestamp = timestamp
 		if _, err := t.FixSnapshot(ctx); !sqlerror.HasCode(err, pgerrcode.SnapshotTooOld) {
 			return err

@@ -126,6 +126,8 @@ type Transaction struct {
 	// importedTimestamp is that of SET TRANSACTION SNAPSHOT, or 0. exportedSnapshots pins those of pg_export_snapshot.
 	importedTimestamp uint64
 	exportedSnapshots []*kv.Reader
+	// oldestExportedTimestamp is that of the last of those, and slotTimestamp that of ExportSlotSnapshot. Each is 0 without one.
+	oldestExportedTimestamp, slotTimestamp atomic.Uint64
 	// savepoints is in the order of creation.
 	savepoints []savepoint
 	// advisoryLocks is nil until the session uses one.
