@@ -126,6 +126,10 @@ func (f *flush) acquire(ctx context.Context, writes []*bufferedWrite, referenced
 	t := f.transaction
 	t.acquiredKeyCount.Add(int64(len(writes) + len(referencedKeys)))
 	f.sequence = t.takeSequence()
+	allWrites, firstSequence := writes, f.sequence
+	if f.statement.InsertsRows && !f.statement.IsOrdered {
+		f.lockOrder = writes
+	}
 	for windowSize, untriedCount := storepb.TargetPrepareKeyCount, len(writes); ; {
 		window, references := writes, referencedKeys
 		if windowSize < len(writes) {
@@ -136,6 +140,9 @@ func (f *flush) acquire(ctx context.Context, writes []*bufferedWrite, referenced
 		case err != nil:
 		case slices.ContainsFunc(requests, (*writeRequest).needsRerouting):
 			_, err = f.waitForRoutes(ctx)
+		case len(window) > 0 && f.isMisordered(requests[0]):
+			writes, err = f.reorderLocks(ctx, firstSequence, allWrites, f.findMisorderedWrite(requests[0]))
+			untriedCount = len(writes)
 		case slices.ContainsFunc(requests, (*writeRequest).isBlocked):
 			windowSize, err = max(f.findFirstBlocked(window, requests), countWritesOfFirstGroup(window)), f.releaseSequence(ctx)
 		case len(references) > 1 && slices.ContainsFunc(requests, (*writeRequest).lacksReference):
@@ -181,7 +188,7 @@ func (f *flush) acquireWindow(ctx context.Context, window []*bufferedWrite, refe
 	}
 	err = f.sendRequests(ctx, requests)
 	for _, request := range requests {
-		for err == nil && request.isBlocked() && (isInOneGroup || isNoWait) {
+		for err == nil && request.isBlocked() && (isInOneGroup || isNoWait) && !f.isMisordered(request) {
 			err = f.waitAndRepeat(ctx, request)
 		}
 	}

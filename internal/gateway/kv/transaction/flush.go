@@ -64,6 +64,9 @@ type flush struct {
 	rowRead    *storepb.RowRead
 	// hasReleasedReferences reports that acquire has got only some of its referenced keys, and has given them up.
 	hasReleasedReferences bool
+	// lockOrder has the writes that acquire locks, for as long as reorderLocks may change their order.
+	lockOrder    []*bufferedWrite
+	reorderCount int
 	// isUnordered reports that the flush sends all its keys at once without holding their locks, and so must not wait for one.
 	isUnordered bool
 	waitCount   int

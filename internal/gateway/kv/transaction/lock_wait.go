@@ -159,13 +159,13 @@ func (f *flush) yieldToBlocker(ctx context.Context, refusal *storepb.Outcome) er
 	return wait.Sleep(ctx, min(time.Duration(f.blockedCount)*minReportDelay, unlockedReportDelay))
 }
 
-// waitAtLeader repeats an unlogged request until it is not blocked. Meanwhile it reports each refusal to meta.
+// waitAtLeader repeats an unlogged request until it is not blocked, or isMisordered. Meanwhile it reports each refusal to meta.
 func (f *flush) waitAtLeader(ctx context.Context, request *writeRequest) error {
 	t := f.transaction
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer t.endWait()
-	for request.isBlocked() {
+	for request.isBlocked() && !f.isMisordered(request) {
 		refusal := request.outcome
 		report := t.beginWait(&f.statement, refusal, request.maxWait)
 		request.maxWait = min(max(2*request.maxWait, minReportDelay), maxReportDelay)

@@ -11,10 +11,15 @@ import (
 
 // releaseSequence undoes what the flush has sent under its sequence, and takes the next.
 func (f *flush) releaseSequence(ctx context.Context) error {
-	t, released := f.transaction, f.sequence
+	return f.releaseSequences(ctx, f.sequence)
+}
+
+// releaseSequences is releaseSequence for all from firstSequence on.
+func (f *flush) releaseSequences(ctx context.Context, firstSequence uint32) error {
+	t, lastSequence := f.transaction, f.sequence
 	f.sequence = t.takeSequence()
-	t.waiter.recordRelease(released-1, released)
-	return t.undo(ctx, released-1, released, false)
+	t.waiter.recordRelease(firstSequence-1, lastSequence)
+	return t.undo(ctx, firstSequence-1, lastSequence, false)
 }
 
 // prepareInOrder repeats a flush of which one of requests was blocked. It releases the others first: a holder of the blocked key may

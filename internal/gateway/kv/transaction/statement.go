@@ -25,6 +25,8 @@ type Statement struct {
 	IsLastOfSnapshot bool
 	// IsOrdered makes the statement take its locks in the order of the calls, and not of the keys.
 	IsOrdered bool
+	// InsertsRows, without IsOrdered, makes the statement release the locks of later rows while it waits.
+	InsertsRows bool
 	// WaitsOnlyForRows reports that the statement calls no function that can block, such as one for an advisory lock.
 	WaitsOnlyForRows bool
 	// SingleRowKind, unless 0, reports that the statement reads one point and nothing else, and makes such a write
@@ -85,7 +87,9 @@ func (t *Transaction) BeginStatement(statement Statement) {
 		statement.readTimestamp = math.MaxUint64
 	}
 	// A deadlock shows that others use another order. That of the keys is the one on which all victims agree.
-	statement.IsOrdered = statement.IsOrdered && t.waiter.deadlockRestartCount == 0
+	if t.waiter.deadlockRestartCount > 0 {
+		statement.IsOrdered, statement.InsertsRows = false, false
+	}
 	statement.startTime = monotonic.Now()
 	t.statement, t.lockedRow, t.checkedLocks = statement, lockedRow{}, writeBuffer{}
 	t.beginRowReuse()
@@ -133,7 +137,7 @@ func (t *Transaction) endStatement(ctx context.Context, referencedKeys [][]byte,
 	}
 	t.visibleSequence, t.buffers = t.sequence, bufferSet{flushWrites: t.buffers[flushWrites].getEmptied()}
 	t.waiter.statementWaits, t.restartCount = statementWaits{}, 0
-	t.statement.isTentative, t.statement.IsOrdered = false, false
+	t.statement.isTentative, t.statement.IsOrdered, t.statement.InsertsRows = false, false, false
 	t.checkedLocks = writeBuffer{}
 	t.ForgetLockedRow()
 	if t.waiter.turn.key != nil {

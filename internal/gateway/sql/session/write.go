@@ -32,6 +32,9 @@ func (p *portal) beginWrites(plan *cachedPlan) error {
 		return err
 	}
 	options := kv.Statement{IsRestartable: !p.isFinal, IsPlainInsert: isPlainInsert(plan), IsOrdered: hasLocks || isSorted, SingleRowKind: plan.Compiled.singleRowKind}
+	for part := range plan.ListParts {
+		options.InsertsRows = options.InsertsRows || part.Kind == planner.Insert
+	}
 	if plan.Mutation != nil {
 		options.EscrowUpdate = plan.Mutation.Escrow.Evaluate(&p.context)
 	}

@@ -108,6 +108,27 @@ func TestRestartedLargeDeleteReleasesRowsThatAreGone(t *testing.T) {
 	}
 }
 
+func TestUnsortedInsertHoldsNoLaterRowWhileItWaits(t *testing.T) {
+	t.Parallel()
+	dsns := sqltest.StartCluster(t).DSNs
+	c := clientPair{sqltest.Connect(t, dsns[0]), sqltest.Connect(t, dsns[1]), sqltest.Connect(t, dsns[1]), t, dsns[1]}
+	c.first.MustRun("CREATE TABLE jobs (id int PRIMARY KEY, state text); INSERT INTO jobs VALUES (1), (2), (3)")
+	const upsert = "INSERT INTO jobs VALUES (3), (2), (1) ON CONFLICT (id) DO UPDATE SET state = 'old'"
+	for waiter, expected := range map[string]string{upsert: "INSERT 0 3", "BEGIN; " + upsert + "; COMMIT": "BEGIN\nINSERT 0 3\nCOMMIT"} {
+		other := c.connect()
+		c.first.MustRun("BEGIN; UPDATE jobs SET state = 'paid' WHERE id = 3")
+		c.expectAfterWait(c.second, waiter, expected, func() {
+			c.observer.Expect("SELECT id FROM jobs WHERE id < 3 ORDER BY id FOR UPDATE NOWAIT", "1\n2")
+			other.MustRun("BEGIN; UPDATE jobs SET state = 'paid' WHERE id = 2")
+			c.first.MustRun("COMMIT")
+			c.observer.WaitUntil(fmt.Sprintf("SELECT cardinality(array_agg(pid)) FROM pg_stat_activity WHERE %d = ANY (pg_blocking_pids(pid))", other.PID()), "1")
+			c.observer.Expect("SELECT id FROM jobs WHERE id = 1 FOR UPDATE NOWAIT", "1")
+			other.MustRun("COMMIT")
+		})
+		c.first.Expect("SELECT DISTINCT state FROM jobs", "old")
+	}
+}
+
 func TestVictimOfADeadlockLocksInKeyOrder(t *testing.T) {
 	t.Parallel()
 	dsns := sqltest.StartCluster(t).DSNs
