@@ -195,16 +195,19 @@ func (e *escrowAcquisition) admitAndReserve() (*storepb.LockedRow, escrow.Verdic
 			e.hasFields = summary.Row.HasFields(e.update)
 			return row, verdict
 		}
-		locked.summary, row.IsSettled = summary, summary.wasSettled
+		row.IsSettled = summary.wasSettled
 	}
-	e.hasFields = true
+	row.Value, row.Timestamp = summary.Row.Encode(), summary.baseTimestamp
+	if e.hasFields = t.memory.tryAddEscrowRow(locked, len(row.Value)); !e.hasFields {
+		return row, escrow.Refused
+	}
+	locked.summary = summary
 	summary.AddReservations(append(ownReservations, escrow.Reservation{TransactionID: e.Transaction.Id, Update: e.update})...)
 	if own.update == nil {
 		// The lock may have been logged without the update, so the grant of that record must not cover it.
 		own.update = e.update
 		t.issueGrant(e.owner)
 	}
-	row.Value, row.Timestamp = summary.Row.Encode(), summary.baseTimestamp
 	return row, escrow.Granted
 }
 

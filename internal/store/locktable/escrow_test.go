@@ -181,3 +181,20 @@ func TestUpdatesYieldToAWaiterUnlessAHolderIsIdle(t *testing.T) {
 		time.Sleep(maxWait)
 	})
 }
+
+func TestRowGetsNoReservationWhileOthersFillTheMemory(t *testing.T) {
+	runWithQuantity(t, func(t *testing.T, f *fixture) {
+		require.NotNil(t, f.reserve(1, 1, 1, codeOK).Row)
+		require.Positive(t, f.memory.escrowRowBytes.Load())
+		f.memory.escrowRowBytes.Add(f.memory.LimitBytes + 1)
+		defer f.memory.escrowRowBytes.Add(-f.memory.LimitBytes - 1)
+		// This row is in memory anyway.
+		require.NotNil(t, f.reserve(2, 1, 1, codeOK).Row)
+		f.commitAndResolve(1, 20)
+		f.commitAndResolve(2, 21)
+		outcome := f.reserve(3, 1, 1, codeOK)
+		require.Nil(t, outcome.Row)
+		require.False(t, outcome.IsRowUnqualified)
+		require.Empty(t, f.keys)
+	})
+}

@@ -9,6 +9,26 @@ const lockOverheadBytes = 192
 type Memory struct {
 	LimitBytes int64
 	usedBytes  atomic.Int64
+	// escrowRowBytes has the same limit, above which further rows get ordinary locks. A row with an escrow update cannot spill.
+	escrowRowBytes atomic.Int64
+}
+
+// tryAddEscrowRow counts the value of locked until removeEscrowRow, unless it is counted already.
+func (m *Memory) tryAddEscrowRow(locked *lockedKey, valueBytes int) bool {
+	if locked.escrowRowBytes == 0 && m.escrowRowBytes.Load() <= m.LimitBytes {
+		// The leader has a summary and a base, and the store also follows the leaders of other groups.
+		const copyCount = 4
+		locked.escrowRowBytes = int64(copyCount * (lockOverheadBytes + valueBytes))
+		m.escrowRowBytes.Add(locked.escrowRowBytes)
+	}
+	return locked.escrowRowBytes > 0
+}
+
+func (m *Memory) removeEscrowRow(locked *lockedKey) {
+	if locked.escrowRowBytes > 0 {
+		m.escrowRowBytes.Add(-locked.escrowRowBytes)
+		locked.escrowRowBytes = 0
+	}
 }
 
 func (m *Memory) addLocks(count int, key []byte) {

@@ -96,6 +96,8 @@ type lockedKey struct {
 	expired *waiter
 	// summary, unless nil, includes every reservation. The prepare of a write discards it.
 	summary *escrowSummary
+	// escrowRowBytes is what Memory counts for the row.
+	escrowRowBytes int64
 	// uncertain is nil until an escrow request has waited for the outcomes of others.
 	uncertain *uncertainWaits
 	// lastDecision is that of the last holder that was released, or nil.
@@ -263,6 +265,7 @@ func (t *Table) removeIfUnused(locked *lockedKey) {
 		delete(t.queuedKeys, locked)
 		if len(locked.locks) == 0 {
 			delete(t.keys, string(locked.key))
+			t.memory.removeEscrowRow(locked)
 		}
 	}
 }

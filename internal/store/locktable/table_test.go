@@ -55,6 +55,7 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		defer func() {
 			f.Close()
 			assert.Zero(t, f.memory.usedBytes.Load())
+			assert.Zero(t, f.memory.escrowRowBytes.Load())
 			assert.Empty(t, f.keys)
 			assert.NoError(t, errors.Join(directory.Close(), db.Close()))
 		}()
