@@ -214,6 +214,9 @@ func (c groupChecker) checkColumn(column *expr.Column, format string) error {
 		return nil
 	}
 	if c.level.ownSlots.Has(slot) {
+		if c.hasGroupedSides(slot) {
+			return nil
+		}
 		if c.isFunctionallyDependent(slot) {
 			c.dependentSlots.Add(slot)
 			return nil
@@ -244,11 +247,18 @@ func (c groupChecker) checkColumn(column *expr.Column, format string) error {
 // isFunctionallyDependent reports whether slot is of a table in FROM whose primary key is grouped.
 func (c groupChecker) isFunctionallyDependent(slot int) bool {
 	table := c.origins[slot].table
-	isInAllSets := func(slot int) bool {
-		return hasKey(c.level.query.GroupKeys, slot) && !slices.ContainsFunc(c.level.groupingSets, func(set logical.SlotSet) bool { return !set.Has(slot) })
-	}
 	return table != nil && slices.ContainsFunc(c.level.allSources, func(item *source) bool { return item.table == table }) &&
-		!slices.ContainsFunc(table.ListPrimaryKey(), func(key *expr.Column) bool { return !isInAllSets(key.Slot) })
+		!slices.ContainsFunc(table.ListPrimaryKey(), func(key *expr.Column) bool { return !c.isInAllSets(key.Slot) })
+}
+
+func (c groupChecker) isInAllSets(slot int) bool {
+	return hasKey(c.level.query.GroupKeys, slot) && !slices.ContainsFunc(c.level.groupingSets, func(set logical.SlotSet) bool { return !set.Has(slot) })
+}
+
+// hasGroupedSides reports whether slot is a USING column of a full join, and is determined by the groups of both its sides.
+func (c groupChecker) hasGroupedSides(slot int) bool {
+	sides, isMerged := c.mergedSlots[slot]
+	return isMerged && !slices.ContainsFunc(sides[:], func(side int) bool { return !c.isInAllSets(side) && !c.hasGroupedSides(side) })
 }
 
 // describeSlot returns the qualified name under which the level's FROM clause has slot.

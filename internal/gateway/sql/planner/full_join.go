@@ -55,6 +55,7 @@ func (b *binder) uniteSources(s *scope, sources []*source, branches []logical.Br
 			names = append(names, column.name)
 		}
 	}
+	outputIndexes, names := removeRepeatedOutputs(branches, names)
 	union, columns, err := b.slots.AddUnionAll(branches, names)
 	for i := 0; i < len(columns) && err == nil; i++ {
 		err = b.mergeCollations(columns[i], []expr.Expr{branches[0].Outputs[i], branches[1].Outputs[i]})
@@ -63,19 +64,65 @@ func (b *binder) uniteSources(s *scope, sources []*source, branches []logical.Br
 		return nil, err
 	}
 	s.block.Relations = append(s.block.Relations, &logical.Relation{Query: union})
+	b.recordMergedSlots(branches, columns)
 	var united []*source
 	for _, item := range sources {
 		result := &source{name: item.name, schemaName: item.schemaName, needsQualifier: item.needsQualifier, isNullable: true, isFullyJoined: true}
 		result.relations = item.relations
 		result.systemRelationNames = item.systemRelationNames
 		for _, column := range item.columns {
-			result.columns = append(result.columns, target{name: column.name, value: columns[0]})
-			columns = columns[1:]
+			result.columns = append(result.columns, target{name: column.name, value: columns[outputIndexes[0]]})
+			outputIndexes = outputIndexes[1:]
 		}
 		s.register(result)
 		united = append(united, result)
 	}
 	return united, nil
+}
+
+// recordMergedSlots finds the columns that are one of the left side in the first branch, and one of the right side in the second.
+// The sides precede them.
+func (b *binder) recordMergedSlots(branches []logical.Branch, columns []*expr.Column) {
+	for i, column := range columns {
+		findSide := func(outputs []expr.Expr) int {
+			value := outputs[i]
+			// The sides may have different types.
+			for _, isColumn := value.(*expr.Column); !isColumn && len(value.Operands()) == 1; _, isColumn = value.(*expr.Column) {
+				value = value.Operands()[0]
+			}
+			return slices.IndexFunc(outputs[:i], func(other expr.Expr) bool { return expr.AreEqual(value, other) })
+		}
+		if left, right := findSide(branches[0].Outputs), findSide(branches[1].Outputs); left >= 0 && right >= 0 {
+			if b.mergedSlots == nil {
+				b.mergedSlots = map[int][2]int{}
+			}
+			b.mergedSlots[column.Slot] = [2]int{columns[left].Slot, columns[right].Slot}
+		}
+	}
+}
+
+// removeRepeatedOutputs makes a column the same slot with and without its qualifier. It returns the new index of each output of the
+// two branches, and the names of those that remain.
+func removeRepeatedOutputs(branches []logical.Branch, names []string) (indexes []int, keptNames []string) {
+	left, right := branches[0].Outputs, branches[1].Outputs
+	branches[0].Outputs, branches[1].Outputs = nil, nil
+	indexesBySlots := map[[2]int]int{}
+	for i, name := range names {
+		index := len(keptNames)
+		leftColumn, isLeftColumn := left[i].(*expr.Column)
+		if rightColumn, isColumn := right[i].(*expr.Column); isColumn && isLeftColumn {
+			slots := [2]int{leftColumn.Slot, rightColumn.Slot}
+			if earlier, isRepeated := indexesBySlots[slots]; isRepeated && branches[0].Outputs[earlier].Type() == leftColumn.Type() {
+				index = earlier
+			}
+			indexesBySlots[slots] = index
+		}
+		if indexes = append(indexes, index); index == len(keptNames) {
+			keptNames = append(keptNames, name)
+			branches[0].Outputs, branches[1].Outputs = append(branches[0].Outputs, left[i]), append(branches[1].Outputs, right[i])
+		}
+	}
+	return indexes, keptNames
 }
 
 // bindFullJoinInput binds a subquery in FROM of a full join, whose halves must see the same rows.

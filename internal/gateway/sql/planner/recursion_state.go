@@ -12,7 +12,7 @@ import (
 )
 
 // iterationState is what an iteration of a recursive query hands to the next: an array of its new rows and, for UNION,
-// the keys of all rows so far. It is NULL if there are no new rows.
+// the keys of all rows so far. It is NULL if the recursive term has given no new rows. That term runs at least once.
 type iterationState struct {
 	// operands are the previous state and the packed rows of this iteration.
 	operands []expr.Expr
@@ -42,7 +42,7 @@ func (s *iterationState) Eval(ctx *expr.Context, row []types.Datum) (types.Datum
 	if len(s.distinctKeys) > 0 {
 		rows, keys = s.removeDuplicates(rows, keys)
 	}
-	if len(rows.Bytes()) == 0 {
+	if len(rows.Bytes()) == 0 && !previous.IsNull() {
 		return types.Null, nil
 	}
 	return types.NewArray([]types.Datum{rows, keys}), nil

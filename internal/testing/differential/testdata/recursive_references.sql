@@ -15,4 +15,6 @@ WITH RECURSIVE visited (node) AS (SELECT 1 UNION (SELECT node + 1 FROM visited E
 WITH RECURSIVE visited (node) AS (SELECT 1 UNION (SELECT node + 1 FROM visited INTERSECT SELECT target FROM edges)) SELECT count(*) FROM (TABLE visited LIMIT 20) nodes;
 WITH RECURSIVE visited (node) AS (SELECT 1 UNION SELECT target FROM visited, edges WHERE source = node AND EXISTS (WITH visited AS (SELECT 1) TABLE visited)) SELECT count(*) FROM (TABLE visited LIMIT 20) nodes;
 WITH RECURSIVE visited (node) AS (SELECT 1 UNION (WITH latest AS (TABLE visited) SELECT target FROM edges JOIN latest ON node = source)) SELECT count(*) FROM (TABLE visited LIMIT 20) nodes;
+WITH RECURSIVE visited (node) AS (SELECT source FROM edges WHERE source > 9 UNION (SELECT target FROM edges JOIN visited ON node = source UNION SELECT 2)) SELECT node FROM visited ORDER BY 1;
+WITH RECURSIVE visited (node) AS (SELECT source FROM edges WHERE source > 9 UNION ALL SELECT node + 1 FROM visited) TABLE visited;
 DROP TABLE edges;

@@ -132,6 +132,10 @@ func (g *joinGraph) matchOrder(provided ordering, required []plan.SortKey) (keys
 			if g.areEquivalent(key.Slot, next.slot) && key.Descending == next.descending && (ignoresNulls || key.NullsFirst == next.nullsFirst) {
 				presortedCount++
 				cursor.consumeKey()
+				if !next.isNotNull {
+					// A sort may precede the join that drops the NULLs.
+					key.NullsFirst = next.nullsFirst
+				}
 			}
 		}
 		keys = append(keys, key)
