@@ -147,3 +147,13 @@ func TestMergeOfManySpansFitsASmallBudget(t *testing.T) {
 		}
 	}
 }
+
+func TestMergeOfWideRowsFitsItsBudget(t *testing.T) {
+	const rowCount = 64
+	d := newDoubleRead(t, rowCount, func(int) int { return 40_000 })
+	merge, columns := d.newLookup(primaryLayout, newInt(0), rowCount, idColumn, payloadColumn)
+	merge.Merge = true
+	for _, steps := range [][]plan.Step{{merge}, {merge, newLimit(1)}} {
+		d.requireReferenceResult(steps, Options{BudgetBytes: 1 << 20}, columns[1])
+	}
+}

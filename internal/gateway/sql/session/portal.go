@@ -177,8 +177,11 @@ func (p *portal) takeRow() (row []types.Datum, err error) {
 			p.transaction.SetQueryRead(p.queryRead)
 		}
 		row, p.finalError = p.query.Next(p.getContext())
+		// A query that has read ahead may have deferred the cancellation, which must not fail a later statement instead.
 		if row != nil {
-			return row, nil
+			if p.finalError = p.backend.GetCancellation(); p.finalError == nil {
+				return row, nil
+			}
 		}
 		p.closeQuery()
 	case p.cursor != nil && p.fetchCount > 0:
