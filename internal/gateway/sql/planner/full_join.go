@@ -92,13 +92,27 @@ func (b *binder) recordMergedSlots(branches []logical.Branch, columns []*expr.Co
 			}
 			return slices.IndexFunc(outputs[:i], func(other expr.Expr) bool { return expr.AreEqual(value, other) })
 		}
-		if left, right := findSide(branches[0].Outputs), findSide(branches[1].Outputs); left >= 0 && right >= 0 {
+		left, right := findSide(branches[0].Outputs), findSide(branches[1].Outputs)
+		if inner, isColumn := branches[0].Outputs[i].(*expr.Column); isColumn && left < 0 {
+			// A side may itself be a full join.
+			if sides, isMerged := b.mergedSlots[inner.Slot]; isMerged {
+				left, right = findSlot(branches[0].Outputs, sides[0]), findSlot(branches[0].Outputs, sides[1])
+			}
+		}
+		if left >= 0 && right >= 0 {
 			if b.mergedSlots == nil {
 				b.mergedSlots = map[int][2]int{}
 			}
 			b.mergedSlots[column.Slot] = [2]int{columns[left].Slot, columns[right].Slot}
 		}
 	}
+}
+
+func findSlot(values []expr.Expr, slot int) int {
+	return slices.IndexFunc(values, func(value expr.Expr) bool {
+		column, isColumn := value.(*expr.Column)
+		return isColumn && column.Slot == slot
+	})
 }
 
 // removeRepeatedOutputs makes a column the same slot with and without its qualifier. It returns the new index of each output of the
