@@ -3,7 +3,8 @@
 - **Found by:** The developer of the fixes to migration (a model), as what they leave.
 - **Symptom:** An insert into Ordex after `migrate failback` committed, and the source lacked it.
 - **Cause:** `failback` infers from a quiet period that no write will follow.
-- **Open:** [The source refuses writes after a cutover](source-accepts-writes-after-cutover.md) by triggers, which Ordex lacks. Nothing else was tried.
-- **Left to try:** A read-only switch for the database that also covers open sessions.
-- **Test:** `ordex_accepts_writes_after_failback.py` in testing/knownbugs, an expected failure.
-- **Cost:** None, since nothing changed.
+- **Fix:** One transaction locks the tables that are in both databases, sets their option `read_only`, compares the rows and ends the migration. A failure
+  or a kill rolls it back, so Ordex stays writable. `cancel` resets the option.
+- **Rejected:** `default_transaction_read_only` misses open sessions, and a switch for the database would stop the tables that only Ordex has.
+- **Test:** `TestTargetRefusesWritesAfterFailback`, `TestReadOnlyTableRefusesWrites` and `TestOptionsOfFailbackWaitForVersion5`.
+- **Cost:** A field in the table's descriptor, which needs cluster version 5. Writers wait during the comparison.

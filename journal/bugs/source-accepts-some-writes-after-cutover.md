@@ -4,7 +4,6 @@
 - **Symptom:** After `migrate cutover`, inserts into an unlogged table and into a new partition of the source committed.
 - **Cause:** [The triggers that refuse writes](source-accepts-writes-after-cutover.md) are statement triggers on the replicated tables and their partitions of
   that time. A sequence can have none.
-- **Open:** No fix was attempted.
-- **Left to try:** Triggers on unlogged tables too, and a row trigger on each partitioned table, which new partitions inherit.
-- **Test:** `source_accepts_some_writes_after_cutover.py` in testing/knownbugs, an expected failure.
-- **Cost:** None, since nothing changed.
+- **Fix:** Unlogged tables get the triggers too, and each partitioned table a row trigger, which new partitions inherit. [`nextval`](source-accepts-nextval-after-cutover.md) remains.
+- **Test:** `TestSourceRefusesWritesAfterCutover`.
+- **Cost:** The role of the migration must also own the unlogged tables, which `check` reports.

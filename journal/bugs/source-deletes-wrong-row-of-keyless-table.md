@@ -3,7 +3,9 @@
 - **Found by:** An independent tester of migration (a model).
 - **Symptom:** Deleting 1.00 in Ordex deleted 1.0 in the source, and `migrate failback` failed.
 - **Cause:** PostgreSQL's subscriber takes the first row that is equal by its own operators.
-- **Open:** [`failback` compares all rows](failback-deletes-wrong-row-of-keyless-table.md), so it detects the difference. Nothing prevents it.
-- **Left to try:** Let `failback` copy a differing table again.
-- **Test:** `source_deletes_wrong_row_of_keyless_table.py` in testing/knownbugs, an expected failure.
-- **Cost:** None, since nothing changed.
+- **Fix:** If the two tables are equal by the source's operators, `failback` stages the rows of Ordex in the source, and replaces those whose text differs. That
+  runs as the table's owner in a security-restricted operation, since triggers and constraints are the owner's code.
+- **Rejected:** Copying every differing table would delete rows that only the source has. The subscriber's choice of a row cannot be changed, so the source
+  has the other spelling until the failback.
+- **Test:** `TestFailbackCorrectsTablesWithoutKey`, and `TestFailbackRefusesSourceThatDiffers` for the differences that must stay.
+- **Cost:** A differing table without a key is copied once, and compared twice.

@@ -3,7 +3,8 @@
 - **Found by:** An independent tester of migration (a model).
 - **Symptom:** The values of a column that was added in both databases stayed NULL in the source, and `migrate failback` failed.
 - **Cause:** The publication excludes the generated column by a list of the others.
-- **Open:** [`failback` compares all rows](failback-omits-column-added-after-cutover.md), so it detects the difference. Nothing prevents it.
-- **Left to try:** A publication that excludes columns instead of listing them.
-- **Test:** `source_misses_new_column_of_table_with_generated_column.py` in testing/knownbugs, an expected failure.
-- **Cost:** None, since nothing changed.
+- **Fix:** With the option `publish_new_columns`, a publication stores the columns that a list omits. So `DROP COLUMN` no longer needs a `CASCADE` either, which removed
+  the table from the publication.
+- **Rejected:** A copy at the failback. A new `NOT NULL` column would have stopped the subscription before.
+- **Test:** `TestFailbackFollowsColumnsBesideGeneratedColumn` and `TestColumnListFollowsSchemaChanges`.
+- **Cost:** Two fields in a publication, which need cluster version 5.

@@ -76,7 +76,7 @@ const sourceFindingsQuery = `
 	UNION ALL SELECT 'error', 'role ' || quote_ident(current_user), 'it cannot create a publication', 'Grant it CREATE on the database.'
 		WHERE NOT has_database_privilege(current_database(), 'CREATE')
 	UNION ALL SELECT 'error', 'table ' || oid::regclass, format('role %I does not own it', current_user), format('Run GRANT %s TO %I.', relowner::regrole, current_user)
-		FROM pg_class WHERE oid = ANY ($1::text[]::regclass[]) AND NOT pg_has_role(relowner, 'USAGE')
+		FROM pg_class WHERE oid = ANY ($1::text[]::regclass[]) AND relkind <> 'f' AND NOT pg_has_role(relowner, 'USAGE')
 	UNION ALL SELECT 'error', 'sequence ' || name, format('role %I cannot read it', current_user), 'Grant it SELECT.'
 		FROM unnest($2::text[]) name WHERE NOT has_sequence_privilege(name, 'SELECT')
 	UNION ALL SELECT 'note', 'database ' || quote_ident(datname), 'its collation orders text by language, but Ordex by bytes',

@@ -23,11 +23,15 @@ func (f *fixture) copyAndStop() {
 
 func TestSourceRefusesWritesAfterCutover(t *testing.T) {
 	f := newFixture(t, smallSchema+`; CREATE TABLE events (id int) PARTITION BY LIST (id); CREATE TABLE events_other PARTITION OF events DEFAULT;
+		CREATE UNLOGGED TABLE carts (id int); CREATE TABLE visits (id int) PARTITION BY LIST (id); CREATE UNLOGGED TABLE visits_1 PARTITION OF visits FOR VALUES IN (1);
 		PREPARE add_line AS INSERT INTO log VALUES ('b'); EXECUTE add_line`)
 	start := f.startFollowing()
 	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
 	require.NoError(t, start.wait())
-	for _, statement := range []string{"EXECUTE add_line", "UPDATE orders SET total = 0", "DELETE FROM log", "TRUNCATE orders", "INSERT INTO events VALUES (1)",
+	f.source.MustRun(`CREATE TABLE events_2 PARTITION OF events FOR VALUES IN (2);
+		CREATE TABLE events_3 (id int) PARTITION BY LIST (id); ALTER TABLE events ATTACH PARTITION events_3 FOR VALUES IN (3); CREATE TABLE events_3_other PARTITION OF events_3 DEFAULT`)
+	for _, statement := range []string{"INSERT INTO carts VALUES (1)", "TRUNCATE carts", "INSERT INTO visits_1 VALUES (1)", "INSERT INTO events_2 VALUES (2)", "INSERT INTO events_3_other VALUES (3)",
+		"EXECUTE add_line", "UPDATE orders SET total = 0", "DELETE FROM log", "TRUNCATE orders", "INSERT INTO events VALUES (1)",
 		"INSERT INTO events_other VALUES (1)", "COPY log FROM '/dev/null'", "SET LOCAL session_replication_role = replica; DELETE FROM orders",
 		"SET LOCAL session_replication_role = replica; TRUNCATE orders"} {
 		assert.Contains(t, f.source.Run(statement), "ERROR 25006", statement)

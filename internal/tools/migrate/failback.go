@@ -86,7 +86,11 @@ func (s *session) createFailback(ctx context.Context, dsn string) error {
 		return err
 	}
 	if err = executeStatement(ctx, s.target, statements); err == nil {
-		err = s.createEqualities(ctx)
+		// The column lists only serve to omit the source's generated columns.
+		err = executeStatement(ctx, s.target, "ALTER PUBLICATION "+name+" SET (publish_new_columns)")
+		if err == nil || isVersionError(err) {
+			err = s.createEqualities(ctx)
+		}
 	}
 	if err == nil {
 		err = executeStatement(ctx, s.source, fmt.Sprintf("CREATE SUBSCRIPTION %s CONNECTION %s PUBLICATION %s WITH (copy_data = false, enabled = false)",
@@ -181,7 +185,7 @@ func (s *session) waitForSubscription(ctx context.Context) error {
 }
 
 // Failback reverses a cutover that has subscribed the source. It waits until the writes of the target have stopped
-// and arrived, sets the source's sequences, compares all rows, and then lets the source accept writes.
+// and arrived, sets the source's sequences, compares all rows, and then lets the source accept writes instead of the target.
 func Failback(ctx context.Context, options Options, quietPeriod time.Duration) error {
 	isComplete := false
 	return options.runAttempts(ctx, maxAttemptCount, func(s *session) error {
@@ -224,28 +228,30 @@ func (s *session) finishFailback(ctx context.Context, quietPeriod time.Duration)
 	prepare := func(latest activity) error {
 		return writeSequences(ctx, s.source, sequences.sourceNames, latest.sequences)
 	}
-	latest, err := s.waitUntilQuiet(ctx, quietPeriod, observe, prepare)
-	if err != nil {
+	if _, err := s.waitUntilQuiet(ctx, quietPeriod, observe, prepare); err != nil {
 		return err
 	}
-	tables, err := s.listCurrentTables(ctx, false)
-	if err != nil {
-		return err
-	}
-	difference, err := s.findDifference(ctx, tables)
-	if err != nil {
-		return err
-	}
-	if final, err := observe(); err != nil || !final.isEqual(latest) {
-		return cmp.Or(err, errStateChanged)
-	}
-	if difference != "" {
-		return fmt.Errorf("the source is no copy of Ordex: %s. 'ordex migrate verify' lists the differences. "+
-			"Correct them in the source, after SET ordex.allow_writes = on, and repeat the command. Ordex remains usable", difference)
-	}
+	// A failure or a kill ends this transaction, and so leaves the target writable.
 	return s.updateLockedState(ctx, func(next *state) error {
+		if err := s.createTargetFence(ctx); err != nil {
+			return err
+		}
+		tables, err := s.listCurrentTables(ctx, false)
+		if err != nil {
+			return err
+		}
+		if difference, err := s.repairDifferences(ctx, tables); err != nil {
+			return err
+		} else if difference != "" {
+			return fmt.Errorf("the source is no copy of Ordex: %s. 'ordex migrate verify' lists the differences. "+
+				"Correct them in the source, after SET ordex.allow_writes = on, and repeat the command. Ordex remains usable", difference)
+		}
+		values, err := readSequences(ctx, s.target, sequences.targetNames)
+		if err != nil {
+			return err
+		}
 		next.phase = phaseReturned
-		return nil
+		return prepare(activity{sequences: values})
 	})
 }
 

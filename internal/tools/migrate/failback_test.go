@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
 )
 
 func (f *fixture) cutOverWithFailback() {
@@ -42,26 +44,82 @@ func TestFailbackFollowsSchemaChangesAndUnusualTables(t *testing.T) {
 }
 
 func TestFailbackRefusesSourceThatDiffers(t *testing.T) {
-	f := newFixture(t, `CREATE TABLE amounts (amount numeric); INSERT INTO amounts VALUES (1.0), (1.00);
-		CREATE TABLE user_roles (name text); INSERT INTO user_roles VALUES ('admin');
-		CREATE TABLE prices (id int PRIMARY KEY, doubled int GENERATED ALWAYS AS (id * 2) STORED); INSERT INTO prices VALUES (1);
+	f := newFixture(t, `CREATE TABLE amounts (amount numeric); INSERT INTO amounts VALUES (1.0);
+		CREATE TABLE prices (id int PRIMARY KEY); INSERT INTO prices VALUES (1);
 		CREATE UNLOGGED TABLE sessions (id int PRIMARY KEY); INSERT INTO sessions VALUES (1)`)
 	f.cutOverWithFailback()
-	const addColumn = "ALTER TABLE user_roles ADD is_inherited boolean DEFAULT false"
-	f.source.MustRun(addColumn)
-	f.target.MustRun("DELETE FROM user_roles; DELETE FROM amounts WHERE amount::text = '1.00'")
-	f.target.MustRun(addColumn)
 	f.runInBoth("ALTER TABLE prices ADD note text; CREATE TABLE refunds (id int PRIMARY KEY)")
-	f.target.MustRun("UPDATE prices SET note = 'a'; INSERT INTO sessions VALUES (2); INSERT INTO refunds VALUES (1)")
+	f.source.MustRun("SET LOCAL ordex.allow_writes = on; UPDATE amounts SET amount = 2; UPDATE prices SET note = 'a'")
+	f.target.MustRun("INSERT INTO sessions VALUES (2); INSERT INTO refunds VALUES (1)")
 	for _, repair := range []struct{ tableName, script string }{
-		{"amounts", "UPDATE amounts SET amount = 1.0"}, {"prices", "UPDATE prices SET note = 'a'"}, {"refunds", "INSERT INTO refunds VALUES (1)"},
-		{"sessions", "UPDATE sessions SET id = 2"}, {"user_roles", "DELETE FROM user_roles"},
+		{"amounts", "UPDATE amounts SET amount = 1.0"}, {"prices", "UPDATE prices SET note = NULL"}, {"refunds", "INSERT INTO refunds VALUES (1)"},
+		{"sessions", "UPDATE sessions SET id = 2"},
 	} {
 		require.ErrorContains(t, Failback(f.ctx, f.options, 0), "the source is no copy of Ordex: table public."+repair.tableName)
 		assert.Contains(t, strings.Join(f.listDifferences(), "\n"), "public."+repair.tableName)
+		f.target.Expect("UPDATE refunds SET id = id", "UPDATE 1")
 		f.source.MustRun("SET LOCAL ordex.allow_writes = on; " + repair.script)
 	}
 	require.NoError(t, Failback(f.ctx, f.options, 0))
+}
+
+func TestFailbackCorrectsTablesWithoutKey(t *testing.T) {
+	f := newFixture(t, `CREATE ROLE app; CREATE TABLE amounts (line int GENERATED ALWAYS AS IDENTITY, amount numeric, details json) PARTITION BY LIST (line);
+		CREATE TABLE amounts_other PARTITION OF amounts DEFAULT; ALTER TABLE amounts OWNER TO app; ALTER TABLE amounts_other OWNER TO app;
+		INSERT INTO amounts OVERRIDING SYSTEM VALUE VALUES (1, 1.0, '[]'), (1, 1.0, '[]'), (1, 1.00, '[]'), (1, NULL, NULL);
+		CREATE TABLE durations (value interval, number float8); INSERT INTO durations VALUES ('1 day', 0), ('24 hours', '-0');
+		CREATE TABLE user_roles (name text, number int); INSERT INTO user_roles VALUES ('admin', 1), ('it''s', 2), ('it''s', 2), (NULL, 3); ALTER TABLE user_roles OWNER TO app`)
+	f.cutOverWithFailback()
+	const addColumn = "ALTER TABLE user_roles ADD is_inherited boolean DEFAULT false"
+	f.source.MustRun(addColumn)
+	f.target.MustRun(`DELETE FROM user_roles WHERE number = 1; UPDATE user_roles SET number = 4 WHERE number = 2;
+		DELETE FROM amounts WHERE amount::text = '1.00'; DELETE FROM durations WHERE number::text = '-0'`)
+	f.target.MustRun(addColumn)
+	assert.NotEmpty(t, f.listDifferences())
+	// The owner's code must not get the privileges of the command.
+	f.source.MustRun(`CREATE FUNCTION promote() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			BEGIN RESET ROLE; ALTER ROLE app SUPERUSER; EXCEPTION WHEN insufficient_privilege THEN END; RETURN NULL; END $$;
+		CREATE TRIGGER promote AFTER INSERT ON user_roles EXECUTE FUNCTION promote(); ALTER TABLE user_roles ENABLE ALWAYS TRIGGER promote`)
+	require.NoError(t, Failback(f.ctx, f.options, 0))
+	f.assertEqualResults("TABLE amounts", "TABLE durations", "TABLE user_roles")
+	f.source.Expect("SELECT rolsuper, (SELECT count(*) FROM pg_namespace WHERE nspname ~ 'ordex') FROM pg_roles WHERE rolname = 'app'", "f|0")
+}
+
+func TestFailbackFollowsColumnsBesideGeneratedColumn(t *testing.T) {
+	f := newFixture(t, "CREATE TABLE prices (id int PRIMARY KEY, former int, doubled int GENERATED ALWAYS AS (id * 2) STORED); INSERT INTO prices VALUES (1)")
+	f.cutOverWithFailback()
+	f.target.MustRun("ALTER TABLE prices DROP former")
+	f.source.MustRun("ALTER TABLE prices DROP former")
+	f.runInBoth("ALTER TABLE prices ADD note text NOT NULL DEFAULT ''; ALTER TABLE prices ALTER note DROP DEFAULT")
+	f.target.MustRun("UPDATE prices SET note = 'a'; INSERT INTO prices (id, note) VALUES (2, 'b')")
+	f.source.WaitUntil("SELECT * FROM prices ORDER BY id", "1|2|a\n2|4|b")
+	require.NoError(t, Failback(f.ctx, f.options, 0))
+}
+
+func TestTargetRefusesWritesAfterFailback(t *testing.T) {
+	f := newFixture(t, smallSchema+"; CREATE UNLOGGED TABLE sessions (id int); INSERT INTO sessions VALUES (1)")
+	f.target.MustRun("CREATE TABLE log (line text); CREATE TABLE drafts (id int)")
+	f.cutOverWithFailback()
+	f.runInBoth("CREATE TABLE refunds (id int PRIMARY KEY)")
+	f.target.MustRun("PREPARE add_line AS INSERT INTO log VALUES ('b'); EXECUTE add_line")
+	earlierClient := sqltest.Connect(t, f.options.TargetDSNs[0])
+	earlierClient.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE log")
+	// This table is not published, so only a lock keeps its write from following the comparison.
+	var concurrentResult string
+	options := withHook(f.options, "Compared public.refunds", func() {
+		concurrentResult = f.target.Run("SET LOCAL lock_timeout = '10ms'; INSERT INTO refunds VALUES (1)")
+	})
+	require.NoError(t, Failback(f.ctx, options, 0))
+	assert.Contains(t, concurrentResult, "ERROR 55P03")
+	assert.Regexp(t, "ERROR (25006|40001)", earlierClient.Run("DELETE FROM log; COMMIT"))
+	earlierClient.MustRun("ROLLBACK")
+	for _, statement := range []string{"EXECUTE add_line", "UPDATE orders SET total = 0", "DELETE FROM log", "TRUNCATE orders", "INSERT INTO sessions VALUES (1)", "INSERT INTO refunds VALUES (1)"} {
+		f.target.Expect(statement, "ERROR 25006")
+	}
+	f.assertEqualResults("TABLE log", "TABLE orders")
+	f.target.MustRun("INSERT INTO drafts VALUES (1)")
+	require.NoError(t, Cancel(f.ctx, f.options))
+	f.target.MustRun("INSERT INTO log VALUES ('c'); INSERT INTO refunds VALUES (1)")
 }
 
 func TestFailbackReportsStoppedSubscription(t *testing.T) {

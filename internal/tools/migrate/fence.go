@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -19,10 +20,19 @@ const createFenceFunction = `CREATE SCHEMA %[1]s;
 			HINT = 'Write to Ordex. To use this database again, run "ordex migrate failback", or DROP SCHEMA %[1]s CASCADE.';
 	END $$;`
 
-// subscribedTablesQuery takes the names of tables, and that of the failback. It gives those that another subscription writes.
-const subscribedTablesQuery = `SELECT c.oid::regclass::text FROM pg_class c WHERE c.oid = ANY ($1::text[]::regclass[]) AND relkind = 'r' AND EXISTS (
-	SELECT FROM pg_subscription_rel JOIN pg_subscription s ON s.oid = srsubid
-	WHERE subname <> $2 AND (srrelid = c.oid OR srrelid IN (SELECT relid FROM pg_partition_ancestors(c.oid))))`
+// fenceTriggersQuery takes the names of tables, that of the fence, and that of the failback. It gives the statements that create the triggers.
+// A subscription fires no statement trigger but that of TRUNCATE, and a new partition inherits only row triggers. Those are slow, so they
+// fire in a subscription only if another than the failback writes the table.
+const fenceTriggersQuery = `WITH members AS (
+		SELECT root, c.oid::regclass AS name, relkind, bool_or(EXISTS (
+			SELECT FROM pg_subscription_rel JOIN pg_subscription s ON s.oid = srsubid WHERE srrelid = c.oid AND subname <> $3)) OVER (PARTITION BY root) AS is_subscribed
+		FROM unnest($1::text[]::regclass[]) root, LATERAL (SELECT root UNION SELECT relid FROM pg_partition_tree(root)) tree (id) JOIN pg_class c ON c.oid = id)
+	SELECT format(template, $2::text, name) FROM members, LATERAL (VALUES
+		(1, relkind <> 'f', 'CREATE TRIGGER %1$s BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %2$s EXECUTE FUNCTION %1$s.refuse_write()'),
+		(2, relkind <> 'f', 'ALTER TABLE ONLY %2$s ENABLE ALWAYS TRIGGER %1$s'),
+		(3, name = root AND (relkind = 'p' OR is_subscribed), 'CREATE TRIGGER %1$s_row AFTER INSERT OR UPDATE OR DELETE ON %2$s FOR EACH ROW EXECUTE FUNCTION %1$s.refuse_write()'),
+		(4, is_subscribed, 'ALTER TABLE ONLY %2$s ENABLE ALWAYS TRIGGER %1$s_row')) statements (rank, is_needed, template)
+	WHERE is_needed ORDER BY rank, name`
 
 // getFenceName names the schema and the triggers that make the source refuse writes to the migrated tables. objects.sql ignores them.
 func (s *session) getFenceName() string {
@@ -38,22 +48,15 @@ func (s *session) createFence(ctx context.Context) error {
 	if exists, err := s.hasFence(ctx); exists || err != nil {
 		return err
 	}
-	subscribedNames, err := queryValues[string](ctx, s.source, subscribedTablesQuery, s.listMemberNames(), s.getFailbackName())
+	var tableNames []string
+	for _, t := range s.listCreatedTables() {
+		tableNames = append(tableNames, t.Name)
+	}
+	statements, err := queryValues[string](ctx, s.source, fenceTriggersQuery, tableNames, s.getFenceName(), s.getFailbackName())
 	if err != nil {
 		return err
 	}
-	var statements strings.Builder
-	fmt.Fprintf(&statements, createFenceFunction, s.getFenceName(), s.getFailbackName())
-	// A subscription fires no statement trigger but that of TRUNCATE.
-	for _, tableName := range subscribedNames {
-		fmt.Fprintf(&statements, `CREATE TRIGGER %[1]s_row AFTER INSERT OR UPDATE OR DELETE ON %[2]s FOR EACH ROW EXECUTE FUNCTION %[1]s.refuse_write();
-			ALTER TABLE ONLY %[2]s ENABLE REPLICA TRIGGER %[1]s_row;`, s.getFenceName(), tableName)
-	}
-	for _, tableName := range s.listMemberNames() {
-		fmt.Fprintf(&statements, `CREATE TRIGGER %[1]s BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %[2]s EXECUTE FUNCTION %[1]s.refuse_write();
-			ALTER TABLE ONLY %[2]s ENABLE ALWAYS TRIGGER %[1]s;`, s.getFenceName(), tableName)
-	}
-	err = executeStatement(ctx, s.source, statements.String())
+	err = executeStatement(ctx, s.source, fmt.Sprintf(createFenceFunction, s.getFenceName(), s.getFailbackName())+strings.Join(statements, ";"))
 	if hasCode(err, pgerrcode.DuplicateSchema, pgerrcode.UniqueViolation) {
 		// The source has only now finished the statements of a killed cutover.
 		return errStateChanged
@@ -63,6 +66,60 @@ func (s *session) createFence(ctx context.Context) error {
 
 func (s *session) dropFence(ctx context.Context) error {
 	return executeStatement(ctx, s.source, "DROP SCHEMA IF EXISTS "+s.getFenceName()+" CASCADE")
+}
+
+// listSharedTableNames returns the tables that are in both databases at present.
+func (s *session) listSharedTableNames(ctx context.Context) (names []string, err error) {
+	objects, err := s.listSourceObjects(ctx)
+	if err != nil {
+		return nil, err
+	}
+	targetColumns, err := s.listTargetColumns(ctx)
+	for _, o := range objects {
+		if o.Table != nil && targetColumns[o.Table.getTableName()] != nil {
+			names = append(names, o.Name)
+		}
+	}
+	return names, err
+}
+
+// createTargetFence makes the target refuse the writes that the source would no longer get. It runs in the caller's
+// transaction, whose locks exclude the writers until it ends.
+func (s *session) createTargetFence(ctx context.Context) error {
+	names, err := s.listSharedTableNames(ctx)
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	p := &prober{target: s.target}
+	p.execute(ctx, "LOCK "+strings.Join(names, ", ")+" IN EXCLUSIVE MODE")
+	if refusal := p.tryStatement(ctx, "ALTER TABLE "+names[0]+" SET (read_only)", false); isVersionError(refusal) {
+		s.reportProgress("Ordex cannot refuse later writes before 'ordex admin upgrade': %s", getMessage(refusal))
+		return p.err
+	}
+	for _, name := range names {
+		p.execute(ctx, "ALTER TABLE "+name+" SET (read_only)")
+	}
+	return p.err
+}
+
+// dropTargetFence runs in the caller's transaction.
+func (s *session) dropTargetFence(ctx context.Context) error {
+	names, err := s.listSharedTableNames(ctx)
+	for _, t := range s.listCreatedTables() {
+		names = append(names, t.Name)
+	}
+	p := &prober{target: s.target, err: err}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		if refusal := p.tryStatement(ctx, "ALTER TABLE IF EXISTS "+name+" RESET (read_only)", true); refusal != nil && !isVersionError(refusal) {
+			return refusal
+		}
+	}
+	return p.err
+}
+
+// isVersionError reports whether a target below cluster version 5, or of release 0.4, has refused an option.
+func isVersionError(err error) bool {
+	return hasCode(err, pgerrcode.ObjectNotInPrerequisiteState, pgerrcode.FeatureNotSupported, pgerrcode.SyntaxError)
 }
 
 // checkCutoverCurrent fails unless the source of a finished migration can have had no write since the cutover.

@@ -7,7 +7,7 @@
 //     A transaction of the target applies whole transactions, and moves that position with a compare-and-set.
 //   - The slot is confirmed only up to a position that the target has committed.
 //   - Foreign keys exist only once the applied position has passed the snapshots of all tables.
-//   - From the cutover until a failback, the source refuses the writes of clients (fence.go).
+//   - From the cutover until a failback, the source refuses the writes of clients. After that the target does (fence.go).
 //
 // journal/decisions/migration.md has the alternatives.
 package migrate

@@ -80,6 +80,7 @@ func TestRandomRoundTrips(t *testing.T) {
 			runRandom(f.target.MustRun, 10, writeTemplates)
 			require.NoError(t, Failback(f.ctx, f.options, 0))
 			for index := range randomTableCount {
+				f.target.MustRun(fmt.Sprintf("ALTER TABLE t%d RESET (read_only)", index))
 				f.runInBoth(fmt.Sprintf("INSERT INTO t%d DEFAULT VALUES", index))
 			}
 			f.assertEqualResults(queries...)

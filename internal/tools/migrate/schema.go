@@ -152,6 +152,16 @@ func (s *session) listTables() (tables []*table) {
 	return tables
 }
 
+// listCreatedTables also has the tables that are in the target without their rows.
+func (s *session) listCreatedTables() (tables []*table) {
+	for _, o := range s.objects {
+		if o.Table != nil && o.isInTarget() {
+			tables = append(tables, o.Table)
+		}
+	}
+	return tables
+}
+
 func (s *session) getLatestSnapshotPosition() (position pglogrepl.LSN) {
 	for _, t := range s.listTables() {
 		position = max(position, t.SnapshotPosition)
@@ -167,7 +177,7 @@ func (s *session) listTableNames() (names []string) {
 }
 
 func (s *session) listMemberNames() (names []string) {
-	for _, t := range s.listTables() {
+	for _, t := range s.listCreatedTables() {
 		for _, m := range t.Members {
 			names = append(names, m.Name)
 		}

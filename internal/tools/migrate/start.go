@@ -234,6 +234,11 @@ func Cancel(ctx context.Context, options Options) error {
 			return err
 		}
 		return pgx.BeginFunc(ctx, s.target, func(pgx.Tx) error {
+			if s.state.phase == phaseReturned {
+				if err := s.dropTargetFence(ctx); err != nil {
+					return err
+				}
+			}
 			if err := executeStatement(ctx, s.target, s.formatDropStatements()); err != nil {
 				return err
 			}

@@ -26,6 +26,8 @@ type TableResult struct {
 	Differences []string `json:"differences"`
 }
 
+func (r TableResult) describeDifference() string { return "table " + r.Name + ": " + r.Differences[0] }
+
 // Verify compares all rows. While Start runs, it compares snapshots with the same transactions, so the source may be written meanwhile.
 func Verify(ctx context.Context, options Options) (results []TableResult, err error) {
 	resultsByName := map[string]*TableResult{}
@@ -82,7 +84,7 @@ func (s *session) findDifference(ctx context.Context, tables []*table) (string, 
 	results, err := s.compareAllTables(ctx, tables, map[string]*TableResult{})
 	for _, result := range results {
 		if len(result.Differences) > 0 {
-			return "table " + result.Name + ": " + result.Differences[0], nil
+			return result.describeDifference(), nil
 		}
 	}
 	return "", err

@@ -20,6 +20,8 @@ type Publication struct {
 	// UsesPartitionRoot and HasGeneratedColumns are only reported, since Ordex has neither partitions nor generated columns.
 	UsesPartitionRoot   bool `json:"via_root,omitempty"`
 	HasGeneratedColumns bool `json:"generated_columns,omitempty"`
+	// HasNewColumns makes the column lists follow ADD and DROP COLUMN. From cluster version 5 on.
+	HasNewColumns bool `json:"new_columns,omitempty"`
 }
 
 // Operation is an element of a publication's option "publish".
@@ -41,8 +43,30 @@ type PublishedTable struct {
 	ID uint32 `json:"id"`
 	// Columns has ascending positions, or is nil for all columns.
 	Columns []int `json:"columns,omitempty"`
+	// OmittedColumns takes the place of Columns in a publication that HasNewColumns, until ResolveColumns.
+	OmittedColumns []int `json:"omitted_columns,omitempty"`
 	// Filter is nil for all rows.
 	Filter *IndexExpression `json:"filter,omitempty"`
+}
+
+// ResolveColumns returns p with Columns in place of OmittedColumns.
+func (p PublishedTable) ResolveColumns(table *Table) PublishedTable {
+	p.Columns, p.OmittedColumns = complementColumns(table, p.OmittedColumns, p.Columns), nil
+	return p
+}
+
+// InvertColumns is the inverse of ResolveColumns.
+func (p PublishedTable) InvertColumns(table *Table) PublishedTable {
+	p.Columns, p.OmittedColumns = nil, complementColumns(table, p.Columns, p.OmittedColumns)
+	return p
+}
+
+// complementColumns returns the visible columns of table that are not in positions, or fallback if positions is empty.
+func complementColumns(table *Table, positions, fallback []int) []int {
+	if len(positions) == 0 {
+		return fallback
+	}
+	return slices.DeleteFunc(slices.Clone(table.ListVisibleColumns()), func(position int) bool { return slices.Contains(positions, position) })
 }
 
 // ListColumns returns the positions of the published columns of table.
@@ -125,7 +149,7 @@ func (c *Catalog) FindPublishedTable(publication *Publication, table *Table) (_ 
 		return PublishedTable{ID: table.ID}, table.GetKind() == KindTable
 	}
 	if index := publication.FindTableIndex(table.ID); index >= 0 {
-		return publication.Tables[index], true
+		return publication.Tables[index].ResolveColumns(table), true
 	}
 	return PublishedTable{}, false
 }

@@ -47,7 +47,7 @@ func (p *Publication) formatOptions() string {
 
 func (p PublishedTable) formatClause(table *Table) string {
 	text := FormatName(table)
-	if p.Columns != nil {
+	if p = p.ResolveColumns(table); p.Columns != nil {
 		text += " (" + formatNames(p.ListColumnNames(table)) + ")"
 	}
 	if p.Filter != nil {

@@ -38,6 +38,8 @@ type Table struct {
 	ReplicaIdentity ReplicaIdentity `json:"replica_identity,omitempty"`
 	// CopiedIndexID is the previous primary index, if the commit that replaced it has only rewritten its rows, or has events for its other changes.
 	CopiedIndexID uint32 `json:"copied_index,omitempty"`
+	// IsReadOnly is the option read_only, from cluster version 5 on.
+	IsReadOnly bool `json:"read_only,omitempty"`
 	// oldRowPositions is set by BuildLayouts.
 	oldRowPositions []int
 	// constraintNames is set by BuildLayouts.
@@ -261,6 +263,15 @@ func (t *Table) Clone() *Table {
 func (t *Table) CheckVerified() error {
 	if t.IsUnverified {
 		return sqlerror.Newf(pgerrcode.ObjectNotInPrerequisiteState, `table "%s" is unavailable until 'ordex admin recover' has finished`, t.Name)
+	}
+	return nil
+}
+
+// CheckWritable refuses a change of the rows of a table with the option read_only.
+func (t *Table) CheckWritable() error {
+	if t.IsReadOnly {
+		return sqlerror.Newf(pgerrcode.ReadOnlySQLTransaction, `table "%s" is read-only`, t.Name).
+			WithHint("After 'ordex migrate failback', write to PostgreSQL. ALTER TABLE " + FormatName(t) + " RESET (read_only) allows writes that stay in Ordex.")
 	}
 	return nil
 }

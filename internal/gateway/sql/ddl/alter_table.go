@@ -54,6 +54,8 @@ func (s *statement) runAlterCommand(table *catalog.Table, command *pg.AlterTable
 		err = s.alterIdentity(next, command)
 	case pg.AlterTableType_AT_SetOptions, pg.AlterTableType_AT_ResetOptions:
 		err = s.changeColumnOptions(next, command)
+	case pg.AlterTableType_AT_SetRelOptions, pg.AlterTableType_AT_ResetRelOptions:
+		err = s.changeTableOptions(next, command)
 	case pg.AlterTableType_AT_ReplicaIdentity:
 		err = s.changeReplicaIdentity(next, command.Def.GetReplicaIdentityStmt())
 	case pg.AlterTableType_AT_DropConstraint:

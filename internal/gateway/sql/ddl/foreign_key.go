@@ -229,6 +229,9 @@ func (s *statement) listTruncatedTables(node *pg.TruncateStmt) (tables []*catalo
 		}
 	}
 	for i := 0; i < len(tables); i++ {
+		if err := tables[i].CheckWritable(); err != nil {
+			return nil, err
+		}
 		for _, reference := range s.schema.ListReferences(tables[i].GetKey()) {
 			if slices.Contains(tables, reference.Child) {
 				continue

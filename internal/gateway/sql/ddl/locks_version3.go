@@ -26,8 +26,10 @@ func (s *statement) skipsLocksAtVersion3() bool {
 }
 
 // NewUpgradeRequiredError returns the error of a command that cluster version 3 cannot run, such as one that needs a strong lock.
-func NewUpgradeRequiredError(command string) error {
-	return sqlerror.Newf(pgerrcode.ObjectNotInPrerequisiteState, "%s requires cluster version %d", command, version.Sale).WithHint("Run ordex admin upgrade.")
+func NewUpgradeRequiredError(command string) error { return newVersionError(command, version.Sale) }
+
+func newVersionError(command string, requiredVersion version.Cluster) error {
+	return sqlerror.Newf(pgerrcode.ObjectNotInPrerequisiteState, "%s requires cluster version %d", command, requiredVersion).WithHint("Run ordex admin upgrade.")
 }
 
 // checkResetVersion refuses a reset of sequences that other transactions can use.

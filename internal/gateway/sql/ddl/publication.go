@@ -29,7 +29,8 @@ func (s *statement) createPublication(node *pg.CreatePublicationStmt) error {
 		return err
 	}
 	object.Publication = &catalog.Publication{Operations: catalog.AllOperations, HasAllTables: node.ForAllTables}
-	if err := cmp.Or(applyPublicationOptions(object.Publication, node.Options), s.addPublicationMembers(object, node.Pubobjects)); err != nil {
+	if err := cmp.Or(applyPublicationOptions(object.Publication, node.Options), s.addPublicationMembers(object, node.Pubobjects),
+		s.convertColumnLists(object.Publication)); err != nil {
 		return err
 	}
 	s.replaceObject(nil, object)
@@ -56,9 +57,27 @@ func (s *statement) alterPublication(node *pg.AlterPublicationStmt) error {
 		err = s.addPublicationMembers(next, node.Pubobjects)
 	}
 	if err == nil {
+		err = s.convertColumnLists(next.Publication)
+	}
+	if err == nil {
 		s.replaceEntry(entry, next)
 	}
 	return err
+}
+
+// convertColumnLists gives them the form that the option publish_new_columns asks for.
+func (s *statement) convertColumnLists(publication *catalog.Publication) error {
+	convert := catalog.PublishedTable.ResolveColumns
+	if publication.HasNewColumns {
+		if err := s.checkVersion5("publish_new_columns"); err != nil {
+			return err
+		}
+		convert = catalog.PublishedTable.InvertColumns
+	}
+	for index, member := range publication.Tables {
+		publication.Tables[index] = convert(member, s.schema.GetEntry(member.ID).(*catalog.Table))
+	}
+	return nil
 }
 
 func applyPublicationOptions(publication *catalog.Publication, options []*pg.Node) error {
@@ -77,6 +96,9 @@ func applyPublicationOptions(publication *catalog.Publication, options []*pg.Nod
 		case "publish_via_partition_root":
 			value, err := types.ParseText(types.Bool, text, &types.Environment{})
 			publication.UsesPartitionRoot, isValid = value.Bool(), err == nil
+		case "publish_new_columns":
+			value, err := types.ParseText(types.Bool, text, &types.Environment{})
+			publication.HasNewColumns, isValid = value.Bool(), err == nil
 		case "publish_generated_columns":
 			publication.HasGeneratedColumns = strings.EqualFold(text, "stored")
 			isValid = publication.HasGeneratedColumns || strings.EqualFold(text, "none")
@@ -201,7 +223,9 @@ func (s *statement) addPublicationMembers(object *catalog.Object, nodes []*pg.No
 		}
 	}
 	publication.SchemaIDs, publication.Tables = append(publication.SchemaIDs, added.SchemaIDs...), append(publication.Tables, added.Tables...)
-	if len(publication.SchemaIDs) > 0 && slices.ContainsFunc(publication.Tables, func(member catalog.PublishedTable) bool { return member.Columns != nil }) {
+	if len(publication.SchemaIDs) > 0 && slices.ContainsFunc(publication.Tables, func(member catalog.PublishedTable) bool {
+		return member.Columns != nil || len(member.OmittedColumns) > 0
+	}) {
 		return sqlerror.Newf(pgerrcode.InvalidParameterValue, `publication "%s" cannot have both a column list and the tables of a schema`, object.Name)
 	}
 	return nil
@@ -239,10 +263,12 @@ func (s *statement) removeDanglingMembers(object *catalog.Object, behavior pg.Dr
 		}
 	}
 	for _, member := range slices.Clone(next.Publication.Tables) {
-		if s.schema.FindMissing([]catalog.Dependency{{ID: member.ID, Columns: slices.Concat(member.Columns, member.ListFilterColumns())}}) == nil {
+		table := s.schema.GetEntry(member.ID).(*catalog.Table)
+		// An empty column list would be stored as none, which has all columns.
+		hasColumns := len(member.OmittedColumns) == 0 || len(member.ResolveColumns(table).Columns) > 0
+		if hasColumns && s.schema.FindMissing([]catalog.Dependency{{ID: member.ID, Columns: slices.Concat(member.Columns, member.ListFilterColumns())}}) == nil {
 			continue
 		}
-		table := s.schema.GetEntry(member.ID)
 		if err := s.checkCascade(table, "publication of "+catalog.DescribeEntry(table)+" in "+catalog.DescribeEntry(object), behavior); err != nil {
 			return err
 		}

@@ -52,7 +52,7 @@ func listPublicationMembers(objects *Objects, entry *catalog.Object) (rows []row
 	for _, member := range entry.Publication.Tables {
 		found := objects.byOID[ConvertIDToOID(member.ID)]
 		values := row{"prpubid": newOID(entry.ID), "prrelid": newOID(member.ID), "prqual": newOptionalText(member.FormatFilter(found.table.Table))}
-		if member.Columns != nil {
+		if member = member.ResolveColumns(found.table.Table); member.Columns != nil {
 			values["prattrs"] = newVector(found.listColumnNumbers(member.Columns))
 		}
 		rows = append(rows, values)

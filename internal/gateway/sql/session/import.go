@@ -13,7 +13,7 @@ import (
 func (p *portal) joinImport(arguments []types.Datum) ([][]string, error) {
 	table, err := p.resolveTableArgument(arguments[0])
 	if err == nil {
-		err = cmp.Or(table.CheckNotMaterialized("import into"), p.transaction.UseSnapshot(p.getContext()))
+		err = cmp.Or(table.CheckNotMaterialized("import into"), table.CheckWritable(), p.transaction.UseSnapshot(p.getContext()))
 	}
 	if err != nil {
 		return nil, err

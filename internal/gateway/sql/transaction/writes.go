@@ -88,6 +88,9 @@ func (t *Transaction) UseTable(ctx context.Context, table *catalog.Table, use Ta
 	}
 	mode := metapb.ModeRowShare
 	if isWritten {
+		if err := table.CheckWritable(); err != nil {
+			return err
+		}
 		mode = metapb.ModeRowExclusive
 	}
 	if needsNewSnapshot, err := t.lockTable(ctx, table.ID, mode); needsNewSnapshot || err != nil {

@@ -1,0 +1,21 @@
+"""docs/migration.md: after the cutover, Ordex has all writes and sequences.
+
+A forgotten job takes an invoice number from a sequence of the source.
+Expected: it gets an error, or a number that Ordex does not give too.
+Actual: both databases give the same number.
+--control takes the number before the cutover.
+"""
+from migration_support import *
+
+QUERY = "SELECT nextval('invoices')"
+with Cluster(gateway_count=1) as cluster, Postgres() as source:
+    start_migration(cluster, source, "CREATE TABLE orders (id int PRIMARY KEY); CREATE SEQUENCE invoices")
+    if not IS_CONTROL:
+        run_migrate(cluster, source, "cutover")
+    source_value = None
+    with contextlib.suppress(psycopg.Error):
+        source_value, = source.connect().execute(QUERY).fetchone()
+    if IS_CONTROL:
+        run_migrate(cluster, source, "cutover")
+    target_value, = cluster.connect().execute(QUERY).fetchone()
+finish(source_value != target_value, f"the source gave {source_value}, and Ordex {target_value}")

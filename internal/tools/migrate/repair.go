@@ -1,0 +1,138 @@
+package migrate
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
+	"ordex.invalid/ordex.git/internal/tools/sqlclient"
+)
+
+const (
+	// repairStatements takes a table, its columns, their values in the staged rows, and the staging table. Rows are
+	// paired by their text, and equal ones by their number.
+	repairStatements = `DELETE FROM %[1]s WHERE (tableoid, ctid) IN (SELECT table_id, row_id FROM (
+				SELECT *, row_number() OVER (PARTITION BY line) AS number FROM (SELECT tableoid, ctid, ROW(%[2]s)::text COLLATE "C" FROM %[1]s) r (table_id, row_id, line)) actual
+			LEFT JOIN (SELECT ROW(%[3]s)::text COLLATE "C", count(*) FROM %[4]s GROUP BY 1) expected (line, row_count) USING (line) WHERE number > coalesce(row_count, 0));
+		INSERT INTO %[1]s (%[2]s) OVERRIDING SYSTEM VALUE SELECT %[3]s FROM (
+				SELECT *, row_number() OVER (PARTITION BY line) AS number FROM (SELECT *, ROW(%[3]s)::text COLLATE "C" AS line FROM %[4]s) r) expected
+			LEFT JOIN (SELECT ROW(%[2]s)::text COLLATE "C", count(*) FROM %[1]s GROUP BY 1) actual (line, row_count) USING (line) WHERE number > coalesce(row_count, 0);
+		SELECT true`
+	// isEquivalentQuery takes the same, and compares by the source's operators.
+	isEquivalentQuery = `SELECT (SELECT count(*) FROM %[1]s) = (SELECT count(*) FROM %[4]s) AND NOT EXISTS (SELECT %[2]s FROM %[1]s EXCEPT ALL SELECT %[3]s FROM %[4]s)`
+
+	// runAsOwnerStatements takes a schema, SQL as a literal, and a role. The refresh of a materialized view is a
+	// security-restricted operation, so the functions that the role has put on its table cannot act as the superuser.
+	runAsOwnerStatements = `DROP FUNCTION IF EXISTS %[1]s.run CASCADE; CREATE FUNCTION %[1]s.run() RETURNS boolean LANGUAGE sql AS %[2]s;
+		GRANT EXECUTE ON FUNCTION %[1]s.run TO %[3]s; CREATE MATERIALIZED VIEW %[1]s.result AS SELECT %[1]s.run() WITH NO DATA;
+		ALTER MATERIALIZED VIEW %[1]s.result OWNER TO %[3]s; REFRESH MATERIALIZED VIEW %[1]s.result`
+)
+
+// repairDifferences is findDifference for a failback, while the target is locked. It first corrects the tables without a key,
+// where a subscription takes any row that is equal in all of the source's columns, and so can miss a row or change another.
+func (s *session) repairDifferences(ctx context.Context, tables []*table) (string, error) {
+	results, err := s.compareAllTables(ctx, tables, map[string]*TableResult{})
+	var repairedTables []*table
+	for index, result := range results {
+		if len(result.Differences) == 0 {
+			continue
+		}
+		if isRepaired, err := s.repairTable(ctx, tables[index]); err != nil || !isRepaired {
+			return result.describeDifference(), err
+		}
+		s.reportProgress("Table %s has no key, so the subscription could not tell its rows apart. The source now has those of Ordex", result.Name)
+		repairedTables = append(repairedTables, tables[index])
+	}
+	if err != nil {
+		return "", err
+	}
+	return s.findDifference(ctx, repairedTables)
+}
+
+// repairTable leaves a difference that the lack of a key does not explain, since the source may have the only copy of those rows.
+func (s *session) repairTable(ctx context.Context, t *table) (isRepaired bool, err error) {
+	isOnlyInSource := func(c sourceColumn) bool {
+		return c.Generation == "" && !slices.Contains(listColumnNames(t.Columns), c.Name)
+	}
+	if len(t.Columns) == 0 || !t.needsAllOldValues() || t.schemaDifferences != nil || slices.ContainsFunc(t.SourceColumns, isOnlyInSource) {
+		return false, nil
+	}
+	hasFence, err := s.hasFence(ctx)
+	if err != nil {
+		return false, err
+	}
+	hasChangedColumns := hasFence && slices.ContainsFunc(s.listTables(), func(original *table) bool {
+		return original.Members[0].OID == t.Members[0].OID && !slices.Equal(original.SourceColumns, t.SourceColumns)
+	})
+	err = pgx.BeginFunc(ctx, s.source, func(pgx.Tx) (err error) {
+		isRepaired, err = s.replaceRows(ctx, t, hasChangedColumns)
+		return err
+	})
+	if hasCode(err, pgerrcode.UndefinedFunction, pgerrcode.FeatureNotSupported) {
+		return false, nil // The source cannot compare these types.
+	} else if err != nil {
+		return false, fmt.Errorf("copy table %s to the source: %w", t.Name, err)
+	}
+	return isRepaired, nil
+}
+
+// replaceRows runs in a transaction of the source. Unless acceptsAnyDifference, it requires rows that are equal there.
+func (s *session) replaceRows(ctx context.Context, t *table, acceptsAnyDifference bool) (isReplaced bool, err error) {
+	owner, err := queryValue[string](ctx, s.source, "SELECT relowner::regrole::text FROM pg_class WHERE oid = $1", t.Members[0].OID)
+	if err != nil {
+		return false, err
+	}
+	var definitions, values []string
+	for index, c := range t.Columns {
+		typeName := t.SourceColumns[slices.IndexFunc(t.SourceColumns, func(other sourceColumn) bool { return other.Name == c.Name })].Type
+		definitions, values = append(definitions, fmt.Sprintf("c%d text", index)), append(values, fmt.Sprintf("c%d::%s", index, typeName))
+	}
+	schemaName := s.getFailbackName()
+	stagingName := schemaName + ".target_rows"
+	// As in the subscription, ordinary triggers and the actions of foreign keys are off.
+	err = executeStatement(ctx, s.source, fmt.Sprintf(`SET LOCAL session_replication_role = replica; CREATE SCHEMA IF NOT EXISTS %[1]s; GRANT USAGE ON SCHEMA %[1]s TO %[4]s;
+		CREATE UNLOGGED TABLE %[2]s (%[3]s); GRANT SELECT ON %[2]s TO %[4]s`, schemaName, stagingName, strings.Join(definitions, ", "), owner))
+	if err != nil {
+		return false, err
+	}
+	if err := s.copyToSource(ctx, t.formatTargetQuery(), stagingName); err != nil {
+		return false, err
+	}
+	runAsOwner := func(template string) (bool, error) {
+		script := fmt.Sprintf(template, t.Name, formatColumnNames(t.Columns, ""), strings.Join(values, ", "), stagingName)
+		if err := executeStatement(ctx, s.source, fmt.Sprintf(runAsOwnerStatements, schemaName, sqlclient.QuoteText(script), owner)); err != nil {
+			return false, err
+		}
+		return queryValue[bool](ctx, s.source, "TABLE "+schemaName+".result")
+	}
+	if isReplaced = acceptsAnyDifference; !isReplaced {
+		isReplaced, err = runAsOwner(isEquivalentQuery)
+	}
+	if isReplaced {
+		isReplaced, err = runAsOwner(repairStatements)
+	}
+	if err != nil {
+		return false, err
+	}
+	return isReplaced, executeStatement(ctx, s.source, "DROP FUNCTION "+schemaName+".run CASCADE; DROP TABLE "+stagingName)
+}
+
+// copyToSource inserts the result of query in the target into tableName.
+func (s *session) copyToSource(ctx context.Context, query, tableName string) error {
+	reader, writer := io.Pipe()
+	readResult := make(chan error, 1)
+	go func() {
+		_, err := s.target.PgConn().CopyTo(ctx, writer, "COPY ("+query+") TO STDOUT")
+		writer.CloseWithError(err)
+		readResult <- err
+	}()
+	_, err := s.source.PgConn().CopyFrom(ctx, reader, "COPY "+tableName+" FROM STDIN")
+	reader.CloseWithError(err)
+	return cmp.Or(<-readResult, err, executeStatement(ctx, s.source, "ANALYZE "+tableName))
+}
