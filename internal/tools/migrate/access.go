@@ -32,6 +32,8 @@ type roleObject struct {
 	Revocations []string
 	// Verifier is the password of a role, or empty.
 	Verifier string
+	// isKept is set for a role that a canceled migration has left in the target.
+	isKept bool
 }
 
 // accessRecord is the access that the roles had in the source when they were copied.
@@ -68,9 +70,8 @@ func (s *session) loadAccessRecord(ctx context.Context) (accessRecord, error) {
 	return queryValue[accessRecord](ctx, s.target, "SELECT access_record::json FROM ordex_migration.state")
 }
 
-// dropRoles runs in the transaction of Cancel. A later migration would leave the roles as they are, with access that the
-// source may have revoked by then.
-func (s *session) dropRoles(ctx context.Context, record accessRecord) error {
+// dropRoles runs in the transaction of Cancel, and returns the roles that must stay.
+func (s *session) dropRoles(ctx context.Context, record accessRecord) (keptNames []string, err error) {
 	p := &prober{target: s.target}
 	for _, o := range s.objects {
 		if o.Kind == defaultPrivilegesKind && o.AcceptedStatement != "" {
@@ -86,12 +87,13 @@ func (s *session) dropRoles(ctx context.Context, record accessRecord) error {
 			_ = p.tryStatement(ctx, statement, true) // DROP ROLE reports what remains.
 		}
 		if refusal := p.tryStatement(ctx, "DROP ROLE IF EXISTS "+name, true); refusal != nil && p.err == nil {
-			s.reportProgress("Role %s stays, and another migration would leave it as it is: %s", name, getMessage(refusal))
+			s.reportProgress("Role %s stays: %s", name, getMessage(refusal))
+			keptNames = append(keptNames, name)
 			p.execute(ctx, "ROLLBACK TO drop_role")
 		}
 		p.execute(ctx, "RELEASE drop_role")
 	}
-	return p.err
+	return keptNames, p.err
 }
 
 // listDetachingStatements returns those that take from a role what the migration gave it on the objects that Cancel keeps.
@@ -198,6 +200,10 @@ func (p *prober) createRoles(ctx context.Context, roles []*roleObject) {
 	for _, role := range roles {
 		if setting := role.Setting; setting != nil {
 			role.Statements = []string{"ALTER " + setting.Target + " SET " + catalog.FormatSetting(setting.Name, setting.Value)}
+		}
+		if role.isKept {
+			p.earlierGrantees = append(p.earlierGrantees, role.Name)
+			p.addFinding(SeverityNote, role.String(), "a canceled migration has left it in Ordex, so its login and password are copied again", "None is needed.")
 		}
 		switch refusal := p.createObject(ctx, &role.object); {
 		case role.IsExisting && role.Kind == "role":

@@ -133,3 +133,21 @@ func TestMigrationAfterCancelHasCurrentAccess(t *testing.T) {
 	f.connectToTarget("the app").Expect("SELECT pg_has_role('staff', 'MEMBER')", "f")
 	f.connectToTarget("clerk").Expect("SELECT 1", "1")
 }
+
+func TestKeptRoleLosesPasswordOfCanceledMigration(t *testing.T) {
+	for name, startMigration := range map[string]func(*fixture){"current": (*fixture).copyAndStop, "version4": (*fixture).copyWithVersion4} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, smallSchema+`; CREATE ROLE "the app" SUPERUSER LOGIN PASSWORD 'former'; CREATE ROLE former_user LOGIN PASSWORD 'former';
+				CREATE ROLE analyst LOGIN PASSWORD 'former'`)
+			f.target.MustRun("CREATE ROLE analyst LOGIN PASSWORD 'secret'")
+			startMigration(f)
+			f.target.MustRun(`CREATE SCHEMA drafts AUTHORIZATION "the app"; CREATE SCHEMA notes AUTHORIZATION former_user`)
+			require.NoError(t, Cancel(f.ctx, f.options))
+			f.source.MustRun(`ALTER ROLE "the app" NOSUPERUSER PASSWORD 'secret'; DROP ROLE former_user`)
+			assert.NotContains(t, f.listFindings(), `unsupported: role "the app"`)
+			f.copyAndStop()
+			f.connectToTarget("the app").Expect("SELECT rolname, rolsuper FROM pg_roles WHERE rolcanlogin AND rolname <> 'ordex' AND rolname <> 'postgres' ORDER BY 1", "analyst|f\nthe app|f")
+			f.connectToTarget("analyst").Expect("SELECT 1", "1")
+		})
+	}
+}

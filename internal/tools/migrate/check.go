@@ -89,10 +89,7 @@ const sourceFindingsQuery = `
 // beginSchemaCreation sets s.objects, and creates those that precede the rows in a transaction of the target, which it leaves open.
 func (s *session) beginSchemaCreation(ctx context.Context) ([]Finding, error) {
 	p := &prober{target: s.target, publishesGenerated: s.canPublishGenerated()}
-	accessFindings, err := s.listAccessFindings(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("compare the roles of both databases: %w", err)
-	}
+	var err error
 	if s.roles, err = s.listRoles(ctx, p); err != nil {
 		return nil, fmt.Errorf("list the roles of the source: %w", err)
 	}
@@ -100,7 +97,17 @@ func (s *session) beginSchemaCreation(ctx context.Context) ([]Finding, error) {
 	if err != nil {
 		return nil, fmt.Errorf("list the objects of the source: %w", err)
 	}
-	if err := executeStatement(ctx, s.target, "BEGIN; "+createStateTables); err != nil {
+	if err := executeStatement(ctx, s.target, "BEGIN"); err != nil {
+		return nil, err
+	}
+	if err := s.resetKeptRoles(ctx); err != nil {
+		return nil, err
+	}
+	accessFindings, err := s.listAccessFindings(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("compare the roles of both databases: %w", err)
+	}
+	if err := executeStatement(ctx, s.target, createStateTables); err != nil {
 		return nil, err
 	}
 	if s.objects, err = p.createSchema(ctx, s.roles, objects); err != nil {

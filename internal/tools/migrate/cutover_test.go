@@ -144,14 +144,19 @@ func TestSourceWithOtherHistoryIsRefused(t *testing.T) {
 	require.ErrorContains(t, Start(f.ctx, f.options, false), message)
 }
 
-func TestMigrationOfVersion4IsResumed(t *testing.T) {
-	f := newFixture(t, smallSchema+"; ALTER TABLE log OWNER TO pg_database_owner")
-	start := exec.CommandContext(f.ctx, clustertest.BuildRelease(t, clustertest.Version4Commit), "migrate", "start", "--source", f.options.SourceDSN, "--dsn", f.options.TargetDSNs[0])
-	require.NoError(t, start.Start())
+// copyWithVersion4 is copyAndStop for release 0.4.
+func (f *fixture) copyWithVersion4() {
+	start := exec.CommandContext(f.ctx, clustertest.BuildRelease(f.t, clustertest.Version4Commit), "migrate", "start", "--source", f.options.SourceDSN, "--dsn", f.options.TargetDSNs[0])
+	require.NoError(f.t, start.Start())
 	f.target.WaitUntil("SELECT count(*) FROM pg_namespace WHERE nspname = 'ordex_migration'", "1")
 	f.target.WaitUntil("SELECT phase FROM ordex_migration.state", phaseFollowing)
-	require.NoError(t, start.Process.Kill())
-	require.Error(t, start.Wait())
+	require.NoError(f.t, start.Process.Kill())
+	require.Error(f.t, start.Wait())
+}
+
+func TestMigrationOfVersion4IsResumed(t *testing.T) {
+	f := newFixture(t, smallSchema+"; ALTER TABLE log OWNER TO pg_database_owner")
+	f.copyWithVersion4()
 	f.source.MustRun("DELETE FROM log; INSERT INTO orders (total) VALUES (0)")
 	f.startFollowing()
 	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))

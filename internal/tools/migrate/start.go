@@ -229,7 +229,11 @@ func Cancel(ctx context.Context, options Options) error {
 				return err
 			}
 		}
+		var unrecordedNames []string
 		record, err := s.loadAccessRecord(ctx)
+		if err == nil && record.VerifierDigests == nil {
+			unrecordedNames, err = s.listUnrecordedRoles(ctx)
+		}
 		if err != nil {
 			return err
 		}
@@ -242,7 +246,11 @@ func Cancel(ctx context.Context, options Options) error {
 			if err := executeStatement(ctx, s.target, s.formatDropStatements()); err != nil {
 				return err
 			}
-			return s.dropRoles(ctx, record)
+			keptNames, err := s.dropRoles(ctx, record)
+			if err != nil {
+				return err
+			}
+			return s.recordKeptRoles(ctx, append(keptNames, unrecordedNames...))
 		})
 	})
 }
