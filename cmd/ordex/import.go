@@ -30,6 +30,7 @@ Repeat an interrupted command to resume it.`,
 	registerDSNFlag(flags, &options.DSNs)
 	flags.StringVar(&options.Table, "table", "", "name of the table, unquoted; the part before a dot is its schema")
 	flags.StringSliceVar(&options.Columns, "columns", nil, "the columns of the files, in order; others get their defaults (default: those of the header, or all)")
+	flags.BoolVar(&options.ForcesHeader, "force-header", false, "with --header and --columns, skip the first line even if it could be a row")
 	flags.Var(&shard, "shard", "run the command on COUNT machines at once, each with its own INDEX and files")
 	flags.IntVar(&options.ConnectionCount, "connections", 0, "number of parallel connections (default: one per core, at most 8 per --dsn)")
 	flags.DurationVar(&options.RetryTimeout, "retry-timeout", 5*time.Minute, "how long a failing step is retried")
@@ -42,6 +43,9 @@ Repeat an interrupted command to resume it.`,
 		}
 		if *cancels {
 			return cancelImport(command, options)
+		}
+		if hasHeader, _ := flags.GetBool("header"); options.ForcesHeader && (!hasHeader || len(options.Columns) == 0) {
+			return errors.New("--force-header requires --header and --columns")
 		}
 		options.CopyOptions = listCopyOptions()
 		options.ShardIndex, options.ShardCount = shard.Index, shard.Count
@@ -88,11 +92,9 @@ func registerCopyFlags(flags *pflag.FlagSet) (listOptions func() []copyformat.Op
 
 func runImport(command *cobra.Command, options importer.Options, files []string) error {
 	ctx, startTime := command.Context(), time.Now()
-	columns, err := importer.CheckTable(ctx, options)
-	if err != nil {
+	if err := importer.CheckTable(ctx, &options); err != nil {
 		return err
 	}
-	options.TargetColumns = columns
 	input, err := importer.ScanFiles(ctx, options, files)
 	if err != nil {
 		return err

@@ -3,7 +3,8 @@
 - **Found by:** An independent tester of recent fixes (a model).
 - **Symptom:** A file of two rows with dates and texts loaded one row, and the command succeeded.
 - **Cause:** With `--columns`, the header's names need not match, and only a number marks the line as a possible row.
-- **Open:** The rule on numbers covers most files, and [refuses some headers](import-refuses-header-with-number.md). Nothing else was tried.
-- **Left to try:** Refuse a first line whose fields are valid for columns that are not text, and add an option that skips it regardless.
-- **Test:** `import_takes_first_row_for_header.py` in testing/knownbugs, an expected failure.
-- **Cost:** None, since nothing changed.
+- **Fix:** Each field is judged by its column's type, and by the first 1,000 rows. It is a value if a type other than text accepts it, or a row has the same text apart
+  from numbers and email addresses. It is a name if the type refuses it. A line with a value and no name is refused, unless `--force-header` is passed.
+- **Rejected:** Refusing a line of only plain texts, as most headers of text columns are. It is skipped as `--header` asks, and a warning quotes it.
+- **Test:** `TestHeadersLineEndingsAndEmptyRows`, cases `row_of_...`.
+- **Cost:** One flag.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -12,14 +11,12 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
 )
 
-var numberPattern = regexp.MustCompile(`^\s*[-+]?\d[\d.,]*\s*$`)
-
 // fileLayout is the column list and the options of the COPY statements for one file.
 type fileLayout struct {
 	// columns is empty for all columns of the table.
 	columns     []string
 	copyOptions []copyformat.Option
-	// hasUnknownHeader is set if no name of the header denotes a column.
+	// hasUnknownHeader is set if no name of the header denotes a column, unless the user has confirmed that.
 	hasUnknownHeader bool
 }
 
@@ -62,14 +59,12 @@ func resolveLayout(options Options, header string, isFirstLine bool) (*fileLayou
 	}
 	targetList := strings.Join(options.TargetColumns, ", ")
 	switch {
-	case len(columns) == 0 && !isFirstLine:
+	case len(columns) == 0 && !isFirstLine && !options.ForcesHeader:
 		return nil, fmt.Errorf("%.80q follows an empty line and names none of the columns %s, so it may be a row: make the header the first line", header, targetList)
 	case len(options.Columns) > 0 && !isInOrder:
 		return nil, fmt.Errorf("the header %.80q has another order than --columns %s: correct --columns, or omit it to match by name", header, targetList)
-	case len(options.Columns) > 0 && len(columns) == 0 && slices.ContainsFunc(split.names, numberPattern.MatchString):
-		return nil, fmt.Errorf("%.80q names none of the columns %s and has a number, so it may be a row: add a header, or omit --header", header, targetList)
 	case len(options.Columns) > 0:
-		layout.hasUnknownHeader = len(columns) == 0
+		layout.hasUnknownHeader = len(columns) == 0 && !options.ForcesHeader
 		return layout, nil
 	case isInOrder && !hasUnknownName && len(split.names) == len(options.TargetColumns):
 		return layout, nil
@@ -147,22 +142,6 @@ func (s splitHeader) checkNames(targetList string) error {
 			return fmt.Errorf("%s names the same column as field %d: rename or remove one of them", field, fieldNumbers[matches[0]])
 		}
 		fieldNumbers[matches[0]] = index + 1
-	}
-	return nil
-}
-
-// checkUnknownHeaders takes a header without any name of a column for a row, unless all files agree in it.
-func checkUnknownHeaders(files []*inputFile, scans []fileScan) error {
-	unknownIndex := slices.IndexFunc(scans, func(scan fileScan) bool { return scan.layout.hasUnknownHeader })
-	if unknownIndex < 0 {
-		return nil
-	}
-	unknown := scans[unknownIndex]
-	for index, scan := range scans {
-		if scan.header != "" && !slices.EqualFunc(scan.config.SplitHeader(scan.header), unknown.config.SplitHeader(unknown.header), strings.EqualFold) {
-			return fmt.Errorf("the first line of %s, %.80q, names no column and differs from that of %s, so one may be a row: give each file a header",
-				files[unknownIndex].name, unknown.header, files[index].name)
-		}
 	}
 	return nil
 }

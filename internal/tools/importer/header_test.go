@@ -17,13 +17,27 @@ func TestHeadersLineEndingsAndEmptyRows(t *testing.T) {
 		// content has a form feed between files.
 		definition, columns, content                 string
 		expectedRows, expectedWarning, expectedError string
+		isForced                                     bool
 	}{
 		"layout_per_file":       {content: "city;ID;Full Name\nx,y;1;a\n\f\ufefffull_name\tcity\tid\nb;c\tz\t2\n", expectedRows: "1|a|x,y\n2|b;c|z"},
 		"missing_column":        {content: "\"full_name\";\"id\"\na;1\n", expectedRows: "1|a|none", expectedWarning: `lacks the columns ["city"]`},
 		"other_names":           {content: "id,Kunde,Ort\n1,a,x\n", expectedError: `header field 2, "Kunde", names none`},
 		"missing_header":        {content: "1,a,x\n2,b,y\n", expectedError: "names none of the columns"},
 		"listed_other_names":    {columns: "id full_name city", content: "id,Kunde,Ort\n1,a,x\n", expectedRows: "1|a|x"},
-		"listed_without_header": {columns: "id city", content: "1,x\n2,y\n", expectedError: "has a number, so it may be a row"},
+		"listed_without_header": {columns: "id city", content: "1,x\n2,y\n", expectedError: `has the value "1", so it may be a row`},
+		"row_of_date":           {definition: "a date, b text", columns: "a b", content: "2024-01-01,x\n2024-01-02,y\n", expectedError: "may be a row"},
+		"row_of_local_date":     {definition: "a date, b text", columns: "a b", content: "31.01.2024;x\n01.02.2024;y\n", expectedError: "may be a row"},
+		"row_of_boolean":        {definition: "a text, b boolean, c int", columns: "a b c", content: "x,yes,\ny,no,1\n", expectedError: "may be a row"},
+		"row_of_codes":          {definition: "a text, b text", columns: "a b", content: "SKU-1,x\nSKU-22,y\n", expectedError: "may be a row"},
+		"row_of_addresses":      {definition: "a text, b text", columns: "a b", content: "x,x@a.example\ny,y@b.example\n", expectedError: "may be a row"},
+		"row_of_years":          {definition: "a text, b int, c int", columns: "a b c", content: "x,2023,2024\ny,2015,2018\n", expectedError: "may be a row"},
+		"row_of_one_year":       {definition: "a text, b int", columns: "a b", content: "x,2000\ny,150\n", expectedError: "--force-header"},
+		"forced_header":         {definition: "a text, b int", columns: "a b", content: "x,2000\ny,150\n", isForced: true, expectedRows: "y|150"},
+		"header_of_years":       {definition: "a text, b int, c int", columns: "a b c", content: "region,2023,2024\nx,1,2\n", expectedRows: "x|1|2", expectedWarning: "skipped as its header"},
+		"year_of_column":        {definition: "a text, sales_2023 int", columns: "a sales_2023", content: "region,2023\nx,1\n", expectedRows: "x|1"},
+		"header_that_is_no_row": {definition: "a int, b int", columns: "a b", content: "Nr,7\n1,2\n", expectedRows: "1|2", expectedWarning: "skipped as its header"},
+		"header_of_months":      {definition: "a text, b int", columns: "a b", content: "region,Jan 2024\nx,1\n", expectedRows: "x|1"},
+		"header_of_texts":       {definition: "a text, b text", columns: "a b", content: "col1,col2\nv1,v2\n", expectedRows: "v1|v2", expectedWarning: "skipped as its header"},
 		"listed_in_two_cases":   {definition: "a text, b text", columns: "a b", content: "Name,City\nc,d\n\fname,city\ng,h\n", expectedRows: "c|d\ng|h"},
 		"divided_file":          {definition: "a text, b text", columns: "a b", content: "a,b\nc,d\n\fe,f\ng,h\n", expectedError: "so one may be a row"},
 		"spaces":                {content: "id, full_name, city\n1, a, x\n", expectedRows: "1| a| x", expectedWarning: "spaces around"},
@@ -51,9 +65,8 @@ func TestHeadersLineEndingsAndEmptyRows(t *testing.T) {
 			f := newFixture(t, c, "CREATE TABLE @ ("+cmp.Or(test.definition, "id int PRIMARY KEY, full_name text, city text DEFAULT 'none'")+")")
 			f.setCopyOptions("format", "csv", "header", "true")
 			f.options.Columns = strings.Fields(test.columns)
-			var err error
-			f.options.TargetColumns, err = CheckTable(t.Context(), f.options)
-			require.NoError(t, err)
+			f.options.ForcesHeader = test.isForced
+			require.NoError(t, CheckTable(t.Context(), &f.options))
 			input, err := f.scanContents(strings.Split(test.content, "\f")...)
 			if err == nil {
 				_, err = Run(t.Context(), f.options, input)

@@ -22,6 +22,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"ordex.invalid/ordex.git/internal/base/machine"
 	"ordex.invalid/ordex.git/internal/base/wait"
+	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
 	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 )
@@ -51,7 +52,11 @@ type Options struct {
 	Columns []string
 	// TargetColumns is Columns, or else all columns of the table. ScanFiles matches headers against it, unless it is empty.
 	TargetColumns []string
-	CopyOptions   []copyformat.Option
+	// TargetTypes has their types. That of an enum is text.
+	TargetTypes []types.Type
+	// ForcesHeader accepts a header that names none of Columns, even if it could be a row.
+	ForcesHeader bool
+	CopyOptions  []copyformat.Option
 	// ShardCount clients import together, each with its own input. Shard 0 also drives the job.
 	ShardIndex, ShardCount int
 	// ConnectionCount is by default one per core, up to 8 per DSN.

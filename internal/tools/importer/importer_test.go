@@ -359,9 +359,7 @@ func testDefaultOfUnusedSequence(t *testing.T, c *cluster.Cluster) {
 
 func testOnlyNulls(t *testing.T, c *cluster.Cluster) {
 	f := newFixture(t, c, "CREATE TABLE @ (amount int)")
-	var err error
-	f.options.TargetColumns, err = CheckTable(t.Context(), f.options)
-	require.NoError(t, err)
+	require.NoError(t, CheckTable(t.Context(), &f.options))
 	require.NoError(t, f.importContents("\n\n\n", "\r\n"))
 	f.expect("SELECT count(*), count(amount) FROM @", "4|0")
 }

@@ -34,6 +34,8 @@ type fileScan struct {
 	layout      *fileLayout
 	config      *copyformat.Config
 	header      string
+	// unknownHeader is nil unless the layout has one.
+	unknownHeader *unknownHeader
 	// hasAmbiguousNull reports a quoted NULL text near the start of a file that seems to quote every field.
 	hasAmbiguousNull bool
 }
@@ -73,11 +75,12 @@ func ScanFiles(ctx context.Context, options Options, names []string) (Input, err
 	if err := group.Wait(); err != nil {
 		return Input{}, sqlclient.ExplainError(err)
 	}
-	if err := checkUnknownHeaders(files, scans); err != nil {
+	warnings, err := checkUnknownHeaders(options, files, scans)
+	if err != nil {
 		return Input{}, err
 	}
 	largest := slices.MaxFunc(append([]fileScan{{config: config}}, scans...), func(a, b fileScan) int { return cmp.Compare(a.rowCount, b.rowCount) })
-	input := Input{GetSample: func() []byte { return sample.format(largest.config) }, sampleLayout: largest.layout}
+	input := Input{GetSample: func() []byte { return sample.format(largest.config) }, sampleLayout: largest.layout, Warnings: warnings}
 	fingerprint := sha256.New()
 	fmt.Fprintln(fingerprint, options.Columns, options.CopyOptions)
 	for index, scan := range scans {
@@ -139,6 +142,9 @@ func (s *fileScan) read(ctx context.Context, file *inputFile, config *copyformat
 		if quotesAllFields && s.rowCount <= inspectedRowCount && s.config.HasQuotedNull(row) {
 			s.hasAmbiguousNull = true
 		}
+		if s.unknownHeader != nil && s.rowCount <= inspectedRowCount && len(row) > 0 {
+			s.unknownHeader.inspectRow(s.config.SplitHeader(string(row)))
+		}
 		if end, lineCount := splitter.GetPosition(); end-partStart >= partBytes && end < file.sizeBytes && !isCompressed {
 			s.parts = append(s.parts, newPlainPart(file, partStart, end, lineOffset, config.IsBinary()))
 			partStart, lineOffset = end, lineCount
@@ -172,6 +178,9 @@ func (s *fileScan) readHeader(splitter *copyformat.Splitter, fileName string, op
 	}
 	if err != nil {
 		return fmt.Errorf("%s, line %d: %w", fileName, lineNumber, err)
+	}
+	if s.layout.hasUnknownHeader {
+		s.unknownHeader = newUnknownHeader(s.config.SplitHeader(header))
 	}
 	return nil
 }

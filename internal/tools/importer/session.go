@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 )
 
@@ -119,21 +120,26 @@ func (s *session) getStatus(ctx context.Context, jobID uint64, shardIndex int) (
 	return result, err
 }
 
-// CheckTable fails if an import cannot start. It spares the user a long sampling pass before such an error, and returns
-// Options.TargetColumns.
-func CheckTable(ctx context.Context, options Options) (columns []string, err error) {
+// CheckTable fails if an import cannot start. It spares the user a long sampling pass before such an error, and sets
+// TargetColumns and TargetTypes.
+func CheckTable(ctx context.Context, options *Options) error {
 	checker := &session{dsns: options.DSNs}
 	defer checker.close()
 	text := fmt.Sprintf("SELECT %s FROM %s LIMIT 0", cmp.Or(quoteNames(options.Columns), "*"), options.getTableName().Sanitize())
-	err = checker.run(ctx, func() error {
+	options.TargetColumns, options.TargetTypes = nil, nil
+	err := checker.run(ctx, func() error {
 		result := checker.connection.ExecParams(ctx, text, nil, nil, nil, nil)
 		for _, field := range result.FieldDescriptions() {
-			columns = append(columns, field.Name)
+			columnType, isBuiltIn := types.LookupOID(field.DataTypeOID, field.TypeModifier)
+			if !isBuiltIn {
+				columnType = types.Text
+			}
+			options.TargetColumns, options.TargetTypes = append(options.TargetColumns, field.Name), append(options.TargetTypes, columnType)
 		}
 		_, err := result.Close()
 		return err
 	})
-	return columns, sqlclient.ExplainError(err)
+	return sqlclient.ExplainError(err)
 }
 
 // Cancel ends the open import into a table, and returns its job ID, or 0 if there is none.

@@ -34,6 +34,9 @@ func (c *Config) SplitHeader(header string) []string {
 	return names
 }
 
+// GetNullText returns what SplitHeader gives for a NULL.
+func (c *Config) GetNullText() string { return c.SplitHeader(c.null)[0] }
+
 // ListMatchingColumns returns those of columnNames that a name in a header can denote. An exact match is the only one.
 func ListMatchingColumns(name string, columnNames []string) []string {
 	if slices.Contains(columnNames, name) {
