@@ -25,12 +25,8 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
 )
 
-const (
-	// minCommitInterval lets the changes of a quiet source share statements.
-	minCommitInterval = 50 * time.Millisecond
-	// maxStatementRowCount divides the postponed changes of a table with a deferrable key, which can exceed a batch.
-	maxStatementRowCount = maxBatchBytes / changeOverheadBytes
-)
+// minCommitInterval lets the changes of a quiet source share statements.
+const minCommitInterval = 50 * time.Millisecond
 
 var errStopPositionReached = errors.New("the stop position is reached")
 
@@ -39,8 +35,8 @@ func (s *session) applyBatches(ctx context.Context, batches <-chan *batch, stopP
 	for b := range batches {
 		startTime, firstCommitTime, changeCount := time.Now(), b.firstCommitTime, 0
 		err := s.updateState(ctx, func(next *state) error {
-			for ; b != nil; b = <-batches {
-				if err := s.applyBatch(ctx, b); err != nil {
+			for staged := (stagingTables{}); b != nil; b = <-batches {
+				if err := s.applyBatch(ctx, b, staged); err != nil {
 					return err
 				}
 				if changeCount += b.changeCount; changeCount > 0 {
@@ -49,7 +45,7 @@ func (s *session) applyBatches(ctx context.Context, batches <-chan *batch, stopP
 					next.changedPosition = b.endPosition
 				}
 				if next.appliedPosition, next.lastCommit = b.endPosition, b.lastCommit; b.endPosition != 0 {
-					return nil
+					return staged.returnRows(ctx, s.target)
 				}
 			}
 			return context.Canceled
@@ -68,14 +64,20 @@ func (s *session) applyBatches(ctx context.Context, batches <-chan *batch, stopP
 	return nil
 }
 
-func (s *session) applyBatch(ctx context.Context, b *batch) error {
-	for _, t := range b.truncations {
-		if err := t.apply(ctx, s.target); err != nil {
-			return fmt.Errorf("apply a TRUNCATE to %s: %w", strings.Join(t.tableNames, ", "), err)
+func (s *session) applyBatch(ctx context.Context, b *batch, staged stagingTables) error {
+	for _, original := range b.truncations {
+		for _, t := range staged.extendTruncation(original) {
+			if err := t.apply(ctx, s.target); err != nil {
+				return fmt.Errorf("apply a TRUNCATE to %s: %w", strings.Join(original.tableNames, ", "), err)
+			}
 		}
 	}
 	for t, changes := range b.changes {
-		if err := changes.apply(ctx, s.target); err != nil {
+		err := staged.redirectChanges(ctx, s.target, changes, b.endPosition == 0)
+		if err == nil {
+			err = changes.apply(ctx, s.target)
+		}
+		if err != nil {
 			return fmt.Errorf("apply changes to table %s: %w", t.Name, err)
 		}
 	}
@@ -108,10 +110,8 @@ func (c *tableChanges) apply(ctx context.Context, target *pgx.Conn) error {
 		if err := os.Remove(file.Name()); err != nil {
 			return err
 		}
-		for chunk := range slices.Chunk(incomplete, maxStatementRowCount) {
-			if err := c.completeRows(ctx, target, chunk, file); err != nil {
-				return err
-			}
+		if err := c.completeRows(ctx, target, incomplete, file); err != nil {
+			return err
 		}
 		inputs = append(inputs, io.NewSectionReader(file, 0, math.MaxInt64))
 	}
@@ -217,7 +217,7 @@ func (c *tableChanges) completeRows(ctx context.Context, target *pgx.Conn, incom
 
 // takeUpdates removes the deletions whose keys are inserted again, and returns those insertions.
 func (c *tableChanges) takeUpdates() (updates []*insertion) {
-	if len(c.getIdentityColumns()) == len(c.Columns) || len(c.deletions) > maxStatementRowCount {
+	if len(c.getIdentityColumns()) == len(c.Columns) {
 		return nil
 	}
 	c.deletions = slices.DeleteFunc(c.deletions, func(key row) bool {
@@ -266,54 +266,63 @@ func (c *tableChanges) updateRows(ctx context.Context, target *pgx.Conn, updates
 	return executeStatement(ctx, target, "RELEASE before_update")
 }
 
-func (c *tableChanges) deleteRows(ctx context.Context, target *pgx.Conn) error {
-	foundCount, remainingCounts := 0, map[string]int{}
-	for index := 0; c.Key == nil && index < len(c.deletions); index++ {
-		remainingCounts[c.deletions[index].encode()]++
-	}
-	for rows := range slices.Chunk(c.deletions, maxStatementRowCount) {
-		deletedCount, err := c.deleteChunk(ctx, target, rows, remainingCounts)
-		if err != nil {
-			return err
-		}
-		foundCount += deletedCount
-	}
-	return checkFoundCount(foundCount, len(c.deletions))
+// rowSelection finds rows of a table with the alias t. Its fromItem may be empty.
+type rowSelection struct {
+	fromItem, condition string
+	arguments           []any
 }
 
-func (c *tableChanges) deleteChunk(ctx context.Context, target *pgx.Conn, rows []row, remainingCounts map[string]int) (foundCount int, err error) {
-	if c.Key == nil {
-		return c.deleteRowsWithoutKey(ctx, target, rows, remainingCounts)
+// formatClauses returns the end of a statement, in which keyword introduces a further FROM item.
+func (s rowSelection) formatClauses(keyword string) string {
+	if s.fromItem == "" {
+		return " WHERE " + s.condition
 	}
-	list := c.newRowList(rows)
-	tag, err := target.Exec(ctx, fmt.Sprintf("DELETE FROM %s AS t USING %s WHERE %s", c.Name, list.fromItem, list.joinCondition), list.arguments...)
-	return int(tag.RowsAffected()), err
+	return keyword + " " + s.fromItem + " WHERE " + s.condition
 }
 
-// deleteRowsWithoutKey finds rows by a digest of their text, since a value may be NULL or have no equality. SQL cannot
-// delete some of several equal rows, so it deletes all, and adds the surplus over remainingCounts to the insertions.
-func (c *tableChanges) deleteRowsWithoutKey(ctx context.Context, target *pgx.Conn, rows []row, remainingCounts map[string]int) (foundCount int, err error) {
-	list := c.newRowList(rows)
+// selectRows takes identities. Without a key, it finds rows by a digest of their text, since a value may be NULL or have no equality.
+func (t *table) selectRows(ctx context.Context, target *pgx.Conn, rows []row) (rowSelection, error) {
+	list := t.newRowList(rows)
+	if t.Key != nil {
+		return rowSelection{list.fromItem, list.joinCondition, list.arguments}, nil
+	}
 	formatDigest := func(values []string) string {
 		return "md5(ARRAY[" + strings.Join(values, "::text, ") + "::text]::text)"
 	}
 	digests, err := queryValues[string](ctx, target, "SELECT "+formatDigest(list.values)+" FROM "+list.fromItem, list.arguments...)
-	if err != nil {
-		return 0, err
-	}
-	names := listColumnNames(c.Columns)
-	indexedIndex := slices.Index(names, c.IndexedColumn)
+	names := listColumnNames(t.Columns)
+	indexedIndex := slices.Index(names, t.IndexedColumn)
 	for index, name := range names {
 		names[index] = quoteName(name)
 	}
-	condition, arguments := formatDigest(names)+" = ANY ($1)", []any{digests}
-	if indexedIndex >= 0 && !strings.HasSuffix(c.Columns[indexedIndex].Type, "]") &&
+	selection := rowSelection{condition: formatDigest(names) + " = ANY ($1)", arguments: []any{digests}}
+	if indexedIndex >= 0 && !strings.HasSuffix(t.Columns[indexedIndex].Type, "]") &&
 		!slices.ContainsFunc(rows, func(deleted row) bool { return deleted[indexedIndex].IsNull() }) {
-		condition += fmt.Sprintf(" AND %s IN (SELECT value::%s FROM unnest($2::text[]) AS k (value))", names[indexedIndex], c.Columns[indexedIndex].Type)
-		arguments = append(arguments, list.arguments[indexedIndex])
+		selection.condition += fmt.Sprintf(" AND %s IN (SELECT value::%s FROM unnest($2::text[]) AS k (value))", names[indexedIndex], t.Columns[indexedIndex].Type)
+		selection.arguments = append(selection.arguments, list.arguments[indexedIndex])
 	}
-	statement := fmt.Sprintf("DELETE FROM %s WHERE %s RETURNING %s", c.Name, condition, strings.Join(names, ", "))
-	err = visitRows(ctx, target, statement, arguments, func(deleted row) error {
+	return selection, err
+}
+
+// deleteRows adds insertions to a table without a key. SQL cannot delete some of several equal rows, so it deletes all, and restores the surplus.
+func (c *tableChanges) deleteRows(ctx context.Context, target *pgx.Conn) error {
+	if len(c.deletions) == 0 {
+		return nil
+	}
+	selection, err := c.selectRows(ctx, target, c.deletions)
+	if err != nil {
+		return err
+	}
+	statement := "DELETE FROM " + c.Name + " AS t" + selection.formatClauses(" USING")
+	if c.Key != nil {
+		tag, err := target.Exec(ctx, statement, selection.arguments...)
+		return cmp.Or(err, checkFoundCount(int(tag.RowsAffected()), len(c.deletions)))
+	}
+	foundCount, remainingCounts := 0, map[string]int{}
+	for _, deleted := range c.deletions {
+		remainingCounts[deleted.encode()]++
+	}
+	err = visitRows(ctx, target, statement+" RETURNING "+formatColumnNames(c.Columns, ""), selection.arguments, func(deleted row) error {
 		if identity := deleted.encode(); remainingCounts[identity] > 0 {
 			remainingCounts[identity]--
 			foundCount++
@@ -325,7 +334,7 @@ func (c *tableChanges) deleteRowsWithoutKey(ctx context.Context, target *pgx.Con
 		c.insertRow(deleted, nil)
 		return nil
 	})
-	return foundCount, err
+	return cmp.Or(err, checkFoundCount(foundCount, len(c.deletions)))
 }
 
 // rowWriter writes rows in COPY's text format.

@@ -32,11 +32,11 @@ type relation struct {
 // decoder turns the messages of pgoutput into batches. It owns the session's source.
 type decoder struct {
 	// session is a copy, whose state is that before the stream.
-	session          session
-	progress         *streamProgress
-	batches          chan<- *batch
-	relations        map[uint32]relation
-	batch, nextBatch *batch
+	session   session
+	progress  *streamProgress
+	batches   chan<- *batch
+	relations map[uint32]relation
+	batch     *batch
 	// position follows the last decoded transaction. begin is nil between transactions.
 	position, stopPosition pglogrepl.LSN
 	begin                  *pglogrepl.BeginMessage
@@ -47,7 +47,7 @@ type decoder struct {
 }
 
 func newDecoder(s session, confirmedPosition, stopPosition pglogrepl.LSN, batches chan<- *batch, progress *streamProgress) *decoder {
-	d := &decoder{session: s, progress: progress, batches: batches, relations: map[uint32]relation{}, batch: newBatch(), nextBatch: newBatch(),
+	d := &decoder{session: s, progress: progress, batches: batches, relations: map[uint32]relation{}, batch: newBatch(),
 		position: s.state.appliedPosition, stopPosition: stopPosition, confirmedPosition: confirmedPosition}
 	for _, t := range s.listTables() {
 		for _, m := range t.Members {
@@ -68,14 +68,11 @@ func (d *decoder) decodeMessages(ctx context.Context, done <-chan struct{}, mess
 		if !isFull && d.batch.endPosition == 0 {
 			output = nil
 		}
-		if output != nil && d.begin != nil {
-			d.postponeDeferrableChanges()
-		}
 		select {
 		case message := <-input:
 			err = d.decodeMessage(ctx, message)
 		case output <- d.batch:
-			d.batch, d.nextBatch = d.nextBatch, newBatch()
+			d.batch = newBatch()
 		case <-ticks:
 			err = d.monitorSource(ctx)
 		case <-done:
@@ -83,17 +80,6 @@ func (d *decoder) decodeMessages(ctx context.Context, done <-chan struct{}, mess
 		}
 	}
 	return err
-}
-
-// postponeDeferrableChanges precedes the division of a transaction. The keys of the target are immediate, so the changes of
-// a table with a deferrable one must be applied together.
-func (d *decoder) postponeDeferrableChanges() {
-	for t, changes := range d.batch.changes {
-		if t.HasDeferrableKey {
-			d.nextBatch.changes[t] = changes
-			delete(d.batch.changes, t)
-		}
-	}
 }
 
 func (d *decoder) monitorSource(ctx context.Context) error {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -36,6 +37,27 @@ func TestTransactionIsNotDividedWithinDeferrableKey(t *testing.T) {
 	f.source.MustRun("UPDATE seats SET id = 2 WHERE name = 'a'; TRUNCATE log; UPDATE rankings SET position = position + 1; UPDATE seats SET id = 1 WHERE name = 'b'")
 	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
 	f.assertEqualResults("SELECT count(*), min(position - id), max(position - id) FROM rankings", "TABLE seats", "TABLE log")
+}
+
+func TestDividedTransactionStagesRowsWithDeferrableKey(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE filler (body text); CREATE TABLE seats (id int PRIMARY KEY DEFERRABLE INITIALLY DEFERRED, name text);
+		CREATE TABLE pages (id int, book int, position int, body text, PRIMARY KEY (id, book), UNIQUE (book, position) INITIALLY DEFERRED) PARTITION BY LIST (book);
+		CREATE TABLE pages_1 PARTITION OF pages FOR VALUES IN (1); CREATE TABLE pages_2 PARTITION OF pages FOR VALUES IN (2); ALTER TABLE pages ALTER body SET STORAGE EXTERNAL;
+		INSERT INTO pages SELECT n, 1, n, repeat(n::text, 9000) FROM generate_series(1, 4) n; INSERT INTO seats VALUES (1, 'a'), (2, 'a'), (3, 'c')`)
+	var stagingCount atomic.Int64
+	f.options.TargetDSNs[0] = startProxy(t, f.options.TargetDSNs[0], func(client, server net.Conn, _ *sync.WaitGroup) {
+		_, _ = io.Copy(hookWriter{server, "CREATE TABLE ordex_migration.staging", func() { stagingCount.Add(1) }}, client)
+	})
+	f.startFollowing()
+	divide := fmt.Sprintf("; INSERT INTO filler SELECT repeat('x', 1 << 20) FROM generate_series(0, %d); TRUNCATE filler;", maxBatchBytes>>20)
+	f.source.MustRun(`INSERT INTO pages VALUES (5, 2, 1); SET CONSTRAINTS ALL IMMEDIATE; SET CONSTRAINTS ALL DEFERRED;
+		UPDATE pages SET position = 2 WHERE id = 1; UPDATE seats SET id = 2 WHERE id = 1` + divide + `
+		TRUNCATE pages_2; UPDATE pages SET id = 6 WHERE id = 1; DELETE FROM pages WHERE id = 3; UPDATE seats SET id = 3 WHERE ctid = '(0,2)'` + divide + `
+		UPDATE pages SET position = 1 WHERE id = 2; UPDATE seats SET id = 1 WHERE name = 'c'`)
+	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+	f.assertEqualResults("SELECT id, book, position, md5(body) FROM pages", "TABLE seats")
+	assert.Positive(t, stagingCount.Load())
+	f.target.Expect("SELECT count(*) FROM pg_class WHERE relname ~ '^staging'", "0")
 }
 
 func TestMaintenanceIsToldFromRewriteOfValues(t *testing.T) {
