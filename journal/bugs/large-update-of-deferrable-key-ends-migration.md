@@ -3,7 +3,7 @@
 - **Found by:** An independent tester of migration (a model).
 - **Symptom:** `UPDATE ... SET position = position + 1` of 80,000 rows stopped `start` with 23505.
 - **Cause:** A transaction was divided at 16 MiB, and at a `TRUNCATE`. A deferrable key need not hold there.
-- **Fix:** The changes of such a table move to the transaction's last batch, whose deletions are divided instead.
+- **Fix:** The changed rows of such a table wait in a [staging table](migration-buffers-transaction-with-deferrable-key.md) until the transaction ends.
 - **Rejected:** Adding the key at the cutover: its index would be built in the pause, and a primary key would rewrite the table.
 - **Test:** `TestTransactionIsNotDividedWithinDeferrableKey`.
-- **Cost:** `start` holds one transaction's changes of such a table in memory.
+- **Cost:** Those rows are written twice.

@@ -151,3 +151,14 @@ func TestKeptRoleLosesPasswordOfCanceledMigration(t *testing.T) {
 		})
 	}
 }
+
+func TestNamesOfOtherObjectsInTargetAreRefused(t *testing.T) {
+	const users = "CREATE TABLE users (id int GENERATED ALWAYS AS IDENTITY, email text UNIQUE); CREATE UNIQUE INDEX ON users (id);"
+	f := newFixture(t, users+"CREATE TABLE orders (id int PRIMARY KEY); CREATE VIEW report AS TABLE users; CREATE TYPE state AS ENUM (); CREATE SEQUENCE numbers")
+	f.target.MustRun(users + `CREATE TABLE orders (id int PRIMARY KEY); CREATE VIEW report AS TABLE users; CREATE TYPE state AS ENUM (); CREATE SEQUENCE numbers`)
+	assert.NotContains(t, strings.Join(f.listFindings(), "\n"), "error")
+	f.target.MustRun(`ALTER TABLE users RENAME TO users_old; ALTER TABLE orders RENAME TO orders_old; DROP VIEW report; DROP TYPE state; DROP SEQUENCE numbers;
+		CREATE TABLE report (id int); CREATE TABLE state (id int); CREATE TABLE numbers (id int)`)
+	assert.Subset(t, f.listFindings(), []string{"error: constraint users_email_key ON public.users", "error: index public.users_id_idx",
+		"error: table public.orders", "error: view public.report", "error: type public.state", "error: sequence public.numbers"})
+}

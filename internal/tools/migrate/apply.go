@@ -344,9 +344,13 @@ type rowWriter struct {
 	line      []byte
 }
 
-func newRowWriter(output io.Writer, columnCount int) *rowWriter {
+func newTextConfig(columnCount int) *copyformat.Config {
 	config, _ := copyformat.NewConfig("", slices.Repeat([]copyformat.Column{{Type: types.Text}}, columnCount), nil, false) // Only options can be invalid.
-	return &rowWriter{output: lineWriter{output}, formatter: copyformat.NewWriter(config, &types.Environment{})}
+	return config
+}
+
+func newRowWriter(output io.Writer, columnCount int) *rowWriter {
+	return &rowWriter{output: lineWriter{output}, formatter: copyformat.NewWriter(newTextConfig(columnCount), &types.Environment{})}
 }
 
 func (w *rowWriter) writeRow(values row) (err error) {

@@ -54,17 +54,17 @@ func (t *table) getLineIdentity(line []byte) []byte {
 // visitLines calls visit concurrently, with the sign 1 for the rows of the source, and -1 for those of the target.
 func (c *comparer) visitLines(ctx context.Context, t *table, scan tableScan, visit func(line []byte, sign int64)) (sourceCount, targetCount int64, err error) {
 	group, ctx := errgroup.WithContext(ctx)
-	startQueries := func(side *snapshot, queries []string, sign int64, totalCount *int64) {
-		for _, query := range queries {
-			group.Go(func() error {
-				rowCount, err := side.copyRows(ctx, lineVisitor(func(line []byte) { visit(line, sign) }), query)
-				atomic.AddInt64(totalCount, rowCount)
-				return err
-			})
-		}
+	for _, query := range scan.partQueries {
+		group.Go(func() error {
+			rowCount, err := c.source.copyRows(ctx, lineVisitor(func(line []byte) { visit(line, 1) }), query)
+			atomic.AddInt64(&sourceCount, rowCount)
+			return err
+		})
 	}
-	startQueries(c.source, scan.partQueries, 1, &sourceCount)
-	startQueries(c.target, []string{t.formatTargetQuery()}, -1, &targetCount)
+	group.Go(func() (err error) {
+		targetCount, err = c.visitTargetLines(ctx, t, func(line []byte) { visit(line, -1) })
+		return err
+	})
 	err = group.Wait()
 	return sourceCount, targetCount, err
 }

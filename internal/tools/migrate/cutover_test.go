@@ -185,3 +185,19 @@ func TestSettingsOfURLAreOverriddenInAnyCase(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, "1970-01-01 00:00:00+00", text)
 }
+
+func TestCancelKeepsTypeOfOtherTable(t *testing.T) {
+	f := newFixture(t, "CREATE TYPE state AS ENUM ('paid'); CREATE TYPE size AS ENUM ('small'); CREATE TABLE orders (id int PRIMARY KEY, state state, size size)")
+	f.copyAndStop()
+	f.target.MustRun("CREATE TABLE audit (id int, states state[]); INSERT INTO audit VALUES (1, '{paid}'); CREATE VIEW report AS TABLE orders")
+	require.NoError(t, Cancel(f.ctx, f.options))
+	f.target.Expect("SELECT *, to_regclass('orders'), to_regtype('size') FROM audit", "1|{paid}|NULL|NULL")
+}
+
+func TestStartResumesMigrationThatAnotherHasJustCreated(t *testing.T) {
+	f := newFixture(t, smallSchema)
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	options := withHook(withHook(f.options, "Creating the schema", f.copyAndStop), "Following", cancel)
+	require.ErrorIs(t, Start(ctx, options, true), context.Canceled)
+}

@@ -67,13 +67,15 @@ func TestFailbackCorrectsTablesWithoutKey(t *testing.T) {
 	f := newFixture(t, `CREATE ROLE app; CREATE TABLE amounts (line int GENERATED ALWAYS AS IDENTITY, amount numeric, details json) PARTITION BY LIST (line);
 		CREATE TABLE amounts_other PARTITION OF amounts DEFAULT; ALTER TABLE amounts OWNER TO app; ALTER TABLE amounts_other OWNER TO app;
 		INSERT INTO amounts OVERRIDING SYSTEM VALUE VALUES (1, 1.0, '[]'), (1, 1.0, '[]'), (1, 1.00, '[]'), (1, NULL, NULL);
+		CREATE TABLE alerts (query tsquery, number int); INSERT INTO alerts VALUES ('a & (b & c)', 1), ('a | (b | c)', 2);
 		CREATE TABLE durations (value interval, number float8); INSERT INTO durations VALUES ('1 day', 0), ('24 hours', '-0');
 		CREATE TABLE user_roles (name text, number int); INSERT INTO user_roles VALUES ('admin', 1), ('it''s', 2), ('it''s', 2), (NULL, 3); ALTER TABLE user_roles OWNER TO app`)
 	f.cutOverWithFailback()
 	const addColumn = "ALTER TABLE user_roles ADD is_inherited boolean DEFAULT false"
 	f.source.MustRun(addColumn)
 	f.target.MustRun(`DELETE FROM user_roles WHERE number = 1; UPDATE user_roles SET number = 4 WHERE number = 2;
-		DELETE FROM amounts WHERE amount::text = '1.00'; DELETE FROM durations WHERE number::text = '-0'`)
+		DELETE FROM amounts WHERE amount::text = '1.00'; DELETE FROM durations WHERE number::text = '-0';
+		DELETE FROM alerts WHERE number = 1; UPDATE alerts SET number = 3`)
 	f.target.MustRun(addColumn)
 	assert.NotEmpty(t, f.listDifferences())
 	// The owner's code must not get the privileges of the command.
@@ -81,7 +83,7 @@ func TestFailbackCorrectsTablesWithoutKey(t *testing.T) {
 			BEGIN RESET ROLE; ALTER ROLE app SUPERUSER; EXCEPTION WHEN insufficient_privilege THEN END; RETURN NULL; END $$;
 		CREATE TRIGGER promote AFTER INSERT ON user_roles EXECUTE FUNCTION promote(); ALTER TABLE user_roles ENABLE ALWAYS TRIGGER promote`)
 	require.NoError(t, Failback(f.ctx, f.options, 0))
-	f.assertEqualResults("TABLE amounts", "TABLE durations", "TABLE user_roles")
+	f.assertEqualResults("TABLE alerts", "TABLE amounts", "TABLE durations", "TABLE user_roles")
 	f.source.Expect("SELECT rolsuper, (SELECT count(*) FROM pg_namespace WHERE nspname ~ 'ordex') FROM pg_roles WHERE rolname = 'app'", "f|0")
 }
 
@@ -163,5 +165,12 @@ func TestFailbackAcceptsOtherSpellingsOfColumnsThatBecameText(t *testing.T) {
 	f.source.MustRun("SET LOCAL ordex.allow_writes = on; UPDATE devices SET location = '(1,3)' WHERE host = '10.0.0.1'")
 	require.ErrorContains(t, Failback(f.ctx, f.options, 0), "column location is '(1,3)' in the source, and '(1,2)' in Ordex")
 	f.source.MustRun("SET LOCAL ordex.allow_writes = on; UPDATE devices SET location = '(1,2)' WHERE host = '10.0.0.1'")
+	require.NoError(t, Failback(f.ctx, f.options, 0))
+}
+
+func TestRespelledValuesMayExceedStatementLimit(t *testing.T) {
+	f := newFixture(t, "CREATE TABLE devices (id int PRIMARY KEY, location point, labels name[], period int4range)")
+	f.cutOverWithFailback()
+	f.target.MustRun(`INSERT INTO devices SELECT n, '(' || repeat(' ', 1 << 20) || n::text || ', 2)', E'{\t"a\\\\", b}', CASE n WHEN 1 THEN '[1,2]' END FROM generate_series(1, 17) n`)
 	require.NoError(t, Failback(f.ctx, f.options, 0))
 }

@@ -120,6 +120,8 @@ func (p *prober) createObjects(ctx context.Context, pending []*object) (ordered 
 			lacksDependency := hasCode(refusal, pgerrcode.UndefinedTable, pgerrcode.ObjectNotInPrerequisiteState)
 			switch {
 			case refusal == nil:
+			case isDuplicate(refusal) && !o.isInTarget():
+				p.addFinding(SeverityError, o.String(), getMessage(refusal)+" in Ordex, but belongs to another object", "Rename or drop that in Ordex.")
 			case o.IsExisting:
 				p.addFinding(SeverityNote, o.String(), "it exists in Ordex, and keeps its definition", "Drop it in Ordex to get the definition of the source.")
 			case lacksDependency && !isLastPass:
@@ -153,7 +155,7 @@ func (p *prober) createObject(ctx context.Context, o *object) (refusal error) {
 			o.AcceptedStatement = statement
 			return refusal
 		}
-		o.IsExisting = isDuplicate(err)
+		o.IsExisting = isDuplicate(err) && p.hasObject(ctx, o)
 		if o.Kind == "identity" && hasCode(err, pgerrcode.ObjectNotInPrerequisiteState) && p.err == nil {
 			var sequenceName string
 			sequenceName, p.err = queryTargetSequence(ctx, p.target, o)
@@ -165,6 +167,29 @@ func (p *prober) createObject(ctx context.Context, o *object) (refusal error) {
 		refusal = cmp.Or(refusal, err)
 	}
 	return cmp.Or(refusal, errors.New("it has no equivalent in Ordex"))
+}
+
+// existenceQueries has, by kind, the clauses of a query that finds an object in the target.
+var existenceQueries = map[string]string{
+	"table":             "FROM pg_class WHERE oid = to_regclass(@name::text) AND relkind = 'r'",
+	"view":              "FROM pg_class WHERE oid = to_regclass(@name::text) AND relkind = 'v'",
+	"materialized view": "FROM pg_class WHERE oid = to_regclass(@name::text) AND relkind = 'm'",
+	"sequence":          "FROM pg_class WHERE oid = to_regclass(@name::text) AND relkind = 'S'",
+	"type":              "FROM pg_type WHERE oid = to_regtype(@name::text) AND typtype = 'e'",
+	"index": `FROM pg_index WHERE indexrelid = to_regclass(@name::text)
+		AND strpos(replace(@statements::text, ' ON ONLY ', ' ON '), ' ON ' || indrelid::regclass::text || ' USING ') > 0`,
+	"constraint": `FROM pg_constraint WHERE quote_ident(conname::text) || ' ON ' || conrelid::regclass::text = @name::text
+		UNION ALL SELECT 1 FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE quote_ident(relname::text) || ' ON ' || indrelid::regclass::text = @name::text`,
+}
+
+// hasObject follows the refusal of a duplicate name, which may be that of another kind of object, or of an index of another table.
+func (p *prober) hasObject(ctx context.Context, o *object) (exists bool) {
+	if existenceQueries[o.Kind] == "" || p.err != nil {
+		return true
+	}
+	exists, p.err = queryValue[bool](ctx, p.target, "SELECT EXISTS (SELECT 1 "+existenceQueries[o.Kind]+")",
+		pgx.NamedArgs{"name": o.Name, "statements": strings.Join(o.Statements, ";")})
+	return exists
 }
 
 func (p *prober) reportRefusal(severity Severity, o *object, refusal error) {

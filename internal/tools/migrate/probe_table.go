@@ -99,7 +99,7 @@ func (p *prober) createTable(ctx context.Context, o *object) (refusal error) {
 		refusal = p.tryStatement(ctx, formatCreateTable(t.Name, columns, primaryKey), true)
 	}
 	t.setColumns(columns)
-	if o.IsExisting = isDuplicate(refusal); o.IsExisting {
+	if o.IsExisting = isDuplicate(refusal) && p.hasObject(ctx, o); o.IsExisting {
 		p.checkExistingTable(ctx, t)
 	} else if refusal != nil {
 		return refusal

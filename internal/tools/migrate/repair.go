@@ -46,7 +46,7 @@ func (s *session) repairDifferences(ctx context.Context, tables []*table) (strin
 		if isRepaired, err := s.repairTable(ctx, tables[index]); err != nil || !isRepaired {
 			return result.describeDifference(), err
 		}
-		s.reportProgress("Table %s has no key, so the subscription could not tell its rows apart. The source now has those of Ordex", result.Name)
+		s.reportProgress("The subscription could not identify some rows of table %s. The source now has those of Ordex", result.Name)
 		repairedTables = append(repairedTables, tables[index])
 	}
 	if err != nil {
@@ -60,18 +60,22 @@ func (s *session) repairTable(ctx context.Context, t *table) (isRepaired bool, e
 	isOnlyInSource := func(c sourceColumn) bool {
 		return c.Generation == "" && !slices.Contains(listColumnNames(t.Columns), c.Name)
 	}
-	if len(t.Columns) == 0 || !t.needsAllOldValues() || t.schemaDifferences != nil || slices.ContainsFunc(t.SourceColumns, isOnlyInSource) {
+	// The text of a tsquery omits the grouping of a & (b & c), but its equality does not.
+	hasInexactText := slices.ContainsFunc(t.SourceColumns, func(c sourceColumn) bool {
+		return strings.TrimSuffix(cmp.Or(c.BaseType, c.Type), "[]") == "tsquery" && (t.needsAllOldValues() || slices.Contains(t.Key, c.Name))
+	})
+	if len(t.Columns) == 0 || !t.needsAllOldValues() && !hasInexactText || t.schemaDifferences != nil || slices.ContainsFunc(t.SourceColumns, isOnlyInSource) {
 		return false, nil
 	}
 	hasFence, err := s.hasFence(ctx)
 	if err != nil {
 		return false, err
 	}
-	hasChangedColumns := hasFence && slices.ContainsFunc(s.listTables(), func(original *table) bool {
-		return original.Members[0].OID == t.Members[0].OID && !slices.Equal(original.SourceColumns, t.SourceColumns)
+	mayHaveMissedRows := hasFence && slices.ContainsFunc(s.listTables(), func(original *table) bool {
+		return original.Members[0].OID == t.Members[0].OID && (hasInexactText || !slices.Equal(original.SourceColumns, t.SourceColumns))
 	})
 	err = pgx.BeginFunc(ctx, s.source, func(pgx.Tx) (err error) {
-		isRepaired, err = s.replaceRows(ctx, t, hasChangedColumns)
+		isRepaired, err = s.replaceRows(ctx, t, mayHaveMissedRows)
 		return err
 	})
 	if hasCode(err, pgerrcode.UndefinedFunction, pgerrcode.FeatureNotSupported) {

@@ -76,8 +76,8 @@ type table struct {
 	SnapshotPosition pglogrepl.LSN
 	// schemaDifferences describes how the definitions of the two databases differ after the cutover.
 	schemaDifferences []string
-	// targetExpressions has, by name, what a comparison after the cutover reads in the target instead of a column.
-	targetExpressions map[string]string
+	// respelledTypes has, by their index in Columns, the source's types of those that became text. It is set after the cutover.
+	respelledTypes map[int]string
 }
 
 type sourceColumn struct {

@@ -1,21 +1,24 @@
 package migrate
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
 
+	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/copyformat"
 	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 )
 
 const (
-	spellingBatchLength = 10_000
+	// spellingBatchBytes counts the lines of a batch, and changeOverheadBytes for each.
+	spellingBatchBytes = 4 << 20
 	// isPlainTypeQuery excludes the types whose input can run the CHECK of a domain, which any role can have written.
 	isPlainTypeQuery = `SELECT typnamespace = 'pg_catalog'::regnamespace OR typtype = 'b' AND typcategory <> 'A' FROM pg_type WHERE oid = $1::text::regtype`
 	// spellingsQuery takes a type, and gives the source's spelling of each value in $1 that has another.
@@ -23,62 +26,82 @@ const (
 		FROM unnest($1::text[]) value, format('%%s', value::%s) spelling WHERE spelling <> value`
 )
 
-// matchSpellings sets t.targetExpressions. A column that became text keeps the spelling of the application, such as a
+// matchSpellings sets t.respelledTypes. A column that became text keeps the spelling of the application, such as a
 // macaddr in upper case, whereas the source prints its own.
 func (s *session) matchSpellings(ctx context.Context, t *table, copiedColumns []column) error {
-	t.targetExpressions = map[string]string{}
+	t.respelledTypes = map[int]string{}
 	for _, c := range t.SourceColumns {
-		typeName := cmp.Or(c.BaseType, c.Type)
-		if typeName == "text" || !slices.Contains(copiedColumns, column{c.Name, "text"}) || !slices.Contains(listColumnNames(t.Columns), c.Name) {
+		typeName, index := cmp.Or(c.BaseType, c.Type), slices.Index(listColumnNames(t.Columns), c.Name)
+		if typeName == "text" || !slices.Contains(copiedColumns, column{c.Name, "text"}) || index < 0 {
 			continue
 		}
 		if isPlain, err := queryValue[bool](ctx, s.source, isPlainTypeQuery, typeName); err != nil {
 			return err
-		} else if !isPlain {
-			continue
-		}
-		name := quoteName(c.Name)
-		spellings, err := s.listSpellings(ctx, fmt.Sprintf("SELECT %[1]s::text FROM %[2]s WHERE %[1]s IS NOT NULL", name, t.Name), typeName)
-		if err != nil {
-			return err
-		}
-		if len(spellings) > 0 {
-			encoded, _ := json.Marshal(spellings) // It cannot fail for strings.
-			t.targetExpressions[c.Name] = fmt.Sprintf("coalesce(%s::jsonb ->> %[2]s::text, %[2]s::text)", sqlclient.QuoteText(string(encoded)), name)
+		} else if isPlain {
+			t.respelledTypes[index] = typeName
 		}
 	}
 	return nil
 }
 
-// listSpellings maps the results of query in the target to their text as typeName in the source, where that differs.
-func (s *session) listSpellings(ctx context.Context, query, typeName string) (map[string]string, error) {
-	spellings := map[string]string{}
-	var values []string
-	convertValues := func() error {
-		converted, err := queryValue[map[string]string](ctx, s.source, fmt.Sprintf(spellingsQuery, typeName), values)
-		maps.Copy(spellings, converted)
-		if values = values[:0]; pgerrcode.IsDataException(sqlclient.GetSQLState(err)) {
+// visitTargetLines passes the rows of t in the target to visit, in the spelling of the source.
+func (c *comparer) visitTargetLines(ctx context.Context, t *table, visit lineVisitor) (rowCount int64, err error) {
+	if len(t.respelledTypes) == 0 {
+		return c.target.copyRows(ctx, visit, t.formatTargetQuery())
+	}
+	var rows [][][]byte
+	var sizeBytes int
+	var conversionError error
+	flushRows := func() {
+		for index, typeName := range t.respelledTypes {
+			conversionError = cmp.Or(conversionError, c.respellColumn(ctx, rows, index, typeName))
+		}
+		for _, fields := range rows {
+			visit(bytes.Join(fields, []byte("\t")))
+		}
+		rows, sizeBytes = nil, 0
+	}
+	rowCount, err = c.target.copyRows(ctx, lineVisitor(func(line []byte) {
+		rows = append(rows, bytes.Split(bytes.Clone(line), []byte("\t")))
+		if sizeBytes += len(line) + changeOverheadBytes; sizeBytes >= spellingBatchBytes {
+			flushRows()
+		}
+	}), t.formatTargetQuery())
+	flushRows()
+	return rowCount, cmp.Or(err, conversionError)
+}
+
+// respellColumn replaces the field at index of each row, which is in COPY's text format, by its text as typeName in the source.
+func (c *comparer) respellColumn(ctx context.Context, rows [][][]byte, index int, typeName string) error {
+	config := newTextConfig(1)
+	fieldsByValue := map[string][]*[]byte{}
+	for _, fields := range rows {
+		if field := string(fields[index]); field != `\N` {
+			value := config.SplitHeader(field)[0]
+			fieldsByValue[value] = append(fieldsByValue[value], &fields[index])
+		}
+	}
+	var spellings map[string]string
+	err := c.source.withConnection(ctx, func(connection *pgx.Conn) (err error) {
+		spellings, err = queryValue[map[string]string](ctx, connection, fmt.Sprintf(spellingsQuery, typeName), slices.Collect(maps.Keys(fieldsByValue)))
+		if pgerrcode.IsDataException(sqlclient.GetSQLState(err)) {
 			return nil // The comparison reports a value that the source cannot hold.
 		}
 		return err
-	}
-	err := visitRows(ctx, s.target, query, nil, func(found row) error {
-		if values = append(values, strings.Clone(found[0].Text())); len(values) < spellingBatchLength {
-			return nil
-		}
-		return convertValues()
 	})
-	if err != nil {
-		return nil, err
+	formatter := copyformat.NewWriter(config, &types.Environment{})
+	for value, spelling := range spellings {
+		line, err := formatter.AppendRow(nil, row{types.NewText(spelling)})
+		if err != nil {
+			return err
+		}
+		for _, field := range fieldsByValue[value] {
+			*field = line[:len(line)-1]
+		}
 	}
-	return spellings, convertValues()
+	return err
 }
 
-// formatTargetQuery returns the query for the rows of t in the target, in the spelling of the source.
 func (t *table) formatTargetQuery() string {
-	var expressions []string
-	for _, c := range t.Columns {
-		expressions = append(expressions, cmp.Or(t.targetExpressions[c.Name], quoteName(c.Name)))
-	}
-	return "SELECT " + strings.Join(expressions, ", ") + " FROM " + t.Name
+	return "SELECT " + formatColumnNames(t.Columns, "") + " FROM " + t.Name
 }

@@ -6,15 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgerrcode"
 
 	"ordex.invalid/ordex.git/internal/base/wait"
-	"ordex.invalid/ordex.git/internal/tools/importer"
 )
 
 // Start begins or resumes a migration, and returns after its cutover. It retries transient errors without a limit.
@@ -64,6 +62,10 @@ func (s *session) resumeMigration(ctx context.Context) error {
 func (s *session) createMigration(ctx context.Context, skipsUnsupported bool) error {
 	s.reportProgress("Creating the schema")
 	findings, err := s.beginSchemaCreation(ctx)
+	// Another Start may have committed its state since this one looked for it.
+	if hasCode(err, pgerrcode.DuplicateSchema) && cmp.Or(executeStatement(ctx, s.target, "ROLLBACK"), s.loadState(ctx, "")) == nil {
+		return nil
+	}
 	if err != nil {
 		return err
 	}
@@ -201,69 +203,4 @@ func (s *session) waitForStart(ctx context.Context, isReached func() bool) error
 		}
 		return fmt.Sprintf("'ordex migrate start', which is %s at %s", s.state.phase, s.state.appliedPosition), err
 	})
-}
-
-// Cancel abandons a migration before its cutover, or after its failback. It restores the source, and drops the relations, types and roles that Start has created.
-func Cancel(ctx context.Context, options Options) error {
-	return options.runAttempts(ctx, maxAttemptCount, func(s *session) error {
-		if err := s.loadMigration(ctx, ""); err != nil {
-			return err
-		}
-		if err := s.acquireStartLock(ctx); err != nil {
-			return err
-		}
-		if err := s.loadState(ctx, "FOR UPDATE"); err != nil {
-			return err
-		}
-		if s.state.phase == phaseFinished {
-			return errors.New("the cutover is complete, so the target may have the only copy of later writes")
-		}
-		if err := cmp.Or(s.dropPublication(ctx), s.restoreIdentities(ctx), s.dropFailback(ctx), s.dropFence(ctx)); err != nil {
-			return err
-		}
-		for _, t := range s.listTables() {
-			if t.SnapshotPosition != 0 {
-				continue
-			}
-			if _, err := importer.Cancel(ctx, s.getImportOptions(t)); isTransient(err) {
-				return err
-			}
-		}
-		var unrecordedNames []string
-		record, err := s.loadAccessRecord(ctx)
-		if err == nil && record.VerifierDigests == nil {
-			unrecordedNames, err = s.listUnrecordedRoles(ctx)
-		}
-		if err != nil {
-			return err
-		}
-		return pgx.BeginFunc(ctx, s.target, func(pgx.Tx) error {
-			if s.state.phase == phaseReturned {
-				if err := s.dropTargetFence(ctx); err != nil {
-					return err
-				}
-			}
-			if err := executeStatement(ctx, s.target, s.formatDropStatements()); err != nil {
-				return err
-			}
-			keptNames, err := s.dropRoles(ctx, record)
-			if err != nil {
-				return err
-			}
-			return s.recordKeptRoles(ctx, append(keptNames, unrecordedNames...))
-		})
-	})
-}
-
-func (s *session) formatDropStatements() string {
-	statements := []string{"DROP SCHEMA ordex_migration CASCADE"}
-	for _, o := range slices.Backward(s.objects) {
-		switch {
-		case o.Table != nil && o.IsExisting:
-			statements = append(statements, "TRUNCATE "+o.Name)
-		case o.AcceptedStatement != "" && o.DropStatement != "":
-			statements = append(statements, o.DropStatement)
-		}
-	}
-	return strings.Join(statements, ";")
 }
