@@ -111,3 +111,12 @@ func TestViewsWithIndexNamesLocksAndUnusedWindowsFollowRenames(t *testing.T) {
 		client.Expect("SELECT * FROM indexes, ranks, locked", "products_pkey|{items_pkey}|1|2")
 	}
 }
+
+func TestSharedNotNullNamesAreRestored(t *testing.T) {
+	t.Parallel()
+	for _, client := range restoreOnBothServers(t, `CREATE TABLE orders (id serial, day date NOT NULL CHECK (day < now())); CREATE TABLE archive (LIKE orders);
+		CREATE TABLE users (id int NOT NULL); CREATE TABLE accounts (id int CONSTRAINT users_id_not_null UNIQUE)`, "DROP TABLE orders, archive, users, accounts") {
+		client.MustRun(`ALTER TABLE orders DROP CONSTRAINT orders_day_not_null; ALTER TABLE archive DROP CONSTRAINT orders_day_not_null;
+			ALTER TABLE orders DROP CONSTRAINT orders_id_not_null; ALTER TABLE users DROP CONSTRAINT users_id_not_null`)
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 )
@@ -58,6 +59,9 @@ type contents struct {
 	searchPaths searchPathCache
 	// publications is in ID order.
 	publications []*Object
+	// constraintCounts has how many constraints have each full name. MarkSharedNames fills it on first use.
+	constraintCounts     map[string]int
+	constraintCountsOnce sync.Once
 	// present is the argument of AdoptPrivileges, or nil.
 	present *Catalog
 }

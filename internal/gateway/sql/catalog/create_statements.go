@@ -44,6 +44,32 @@ func (t *Table) FormatDefinition() string {
 	return "CREATE TABLE " + formatShortName(t) + " (\n    " + strings.Join(elements, ",\n    ") + "\n)" + t.GetPrimaryIndex().formatOptions()
 }
 
+// MarkSharedNames returns a copy of table whose definition spells out each NOT NULL name that another constraint of its
+// schema has too. PostgreSQL would generate another.
+func (c *Catalog) MarkSharedNames(table *Table) *Table {
+	c.constraintCountsOnce.Do(func() {
+		c.constraintCounts = map[string]int{}
+		for _, other := range c.ListTables() {
+			names := other.listConstraintNames()
+			for _, key := range other.ForeignKeys {
+				names = append(names, key.Name)
+			}
+			for _, index := range other.Indexes {
+				names = append(names, index.Name)
+			}
+			for _, name := range names {
+				c.constraintCounts[JoinName(other.Schema, name)]++
+			}
+		}
+	})
+	marked := *table
+	marked.Columns = slices.Clone(table.Columns)
+	for position, column := range table.Columns {
+		marked.Columns[position].isNotNullNameShared = c.constraintCounts[JoinName(table.Schema, column.NotNullName)] > 1
+	}
+	return &marked
+}
+
 // HasConstraintName reports whether a key, a foreign key or a CHECK constraint of t has name.
 func (t *Table) HasConstraintName(name string) bool {
 	index := t.FindIndex(name)
@@ -76,7 +102,8 @@ func (t *Table) formatColumn(c *Column) string {
 		definition += " COLLATE " + QuoteName(c.Collation)
 	}
 	// PostgreSQL refuses a name that another constraint of the table has.
-	if c.NotNullName != "" && c.NotNullName != t.Name+"_"+c.Name+"_not_null" && t.FindNotNullColumn(c.NotNullName) == c && !t.HasConstraintName(c.NotNullName) {
+	isImplied := c.NotNullName == t.Name+"_"+c.Name+"_not_null" && !c.isNotNullNameShared
+	if c.NotNullName != "" && !isImplied && t.FindNotNullColumn(c.NotNullName) == c && !t.HasConstraintName(c.NotNullName) {
 		definition += " CONSTRAINT " + QuoteName(c.NotNullName)
 	}
 	if c.NotNull {

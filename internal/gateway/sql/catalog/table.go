@@ -70,6 +70,8 @@ type Column struct {
 	NotNull bool   `json:"not_null,omitempty"`
 	// NotNullName is the declared or generated name of the NOT NULL constraint. It is empty for one from below cluster version 3.
 	NotNullName string `json:"not_null_name,omitempty"`
+	// isNotNullNameShared is set only by MarkSharedNames.
+	isNotNullNameShared bool
 	// Collation is "C" or "POSIX", under which only ASCII characters are letters, or empty for the default.
 	Collation string `json:"collation,omitempty"`
 	// Default is zero for a column without a DEFAULT expression.

@@ -87,9 +87,10 @@ var relations = map[string]*Relation{
 	"ordex_dump_statements": newCatalogRelation("is_after_tables bool, statement text", listScriptStatements, func(_ *Objects, statement catalog.ScriptStatement) row {
 		return row{"is_after_tables": types.NewBool(statement.Phase == catalog.AfterTables), "statement": types.NewText(statement.Text)}
 	}),
-	"ordex_tables": newTableRelation("name text, definition text, building_index_count int4, *oid oid $oid", selectKinds(catalog.KindTable), func(o object) row {
+	"ordex_tables": newDependentTableRelation("name text, definition text, building_index_count int4, *oid oid $oid", selectKinds(catalog.KindTable), func(objects *Objects, o object) row {
+		definition := objects.catalog.MarkSharedNames(o.table.Table).FormatDefinition()
 		building := slices.DeleteFunc(slices.Clone(o.table.Indexes), func(index *catalog.Index) bool { return index.State == catalog.IndexPublic })
-		return row{"name": types.NewText(o.table.GetKey()), "definition": types.NewText(o.table.FormatDefinition()), "building_index_count": newInt(len(building))}
+		return row{"name": types.NewText(o.table.GetKey()), "definition": types.NewText(definition), "building_index_count": newInt(len(building))}
 	}),
 
 	"pg_extension": newConstantRelation("oid oid 13000, extname text, extowner oid 10, extnamespace oid 11, extrelocatable bool f, extversion text",

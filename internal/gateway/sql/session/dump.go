@@ -50,7 +50,7 @@ func (p *portal) listMutableChecks([]types.Datum) (rows [][]string, err error) {
 		if len(names) == 0 {
 			continue
 		}
-		definition, checks := table.SeparateChecks(names)
+		definition, checks := schema.MarkSharedNames(table).SeparateChecks(names)
 		for _, check := range checks {
 			rows = append(rows, []string{schema.FormatVisibleName(table, table.Name), definition, catalog.QuoteName(check.Name), table.FormatExpression(check.Expression)})
 			definition = ""
