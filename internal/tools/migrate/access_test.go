@@ -47,14 +47,21 @@ func TestRolesGainNoPrivileges(t *testing.T) {
 	f := newFixture(t, smallSchema+`; CREATE ROLE admin SUPERUSER; CREATE ROLE readers; GRANT SELECT ON orders TO readers;
 		CREATE ROLE app LOGIN CONNECTION LIMIT 5; CREATE ROLE other_app LOGIN; CREATE ROLE locked_out LOGIN CONNECTION LIMIT 0; CREATE ROLE earlier;
 		REVOKE CONNECT ON DATABASE postgres FROM PUBLIC; GRANT CONNECT ON DATABASE postgres TO app, locked_out;
-		GRANT admin TO app WITH SET FALSE; GRANT readers TO app WITH INHERIT FALSE;
 		REVOKE ALL ON SCHEMA public FROM PUBLIC; GRANT USAGE ON SCHEMA public TO app;
 		CREATE TABLE events (id int GENERATED ALWAYS AS IDENTITY); ALTER TABLE events OWNER TO readers; REVOKE DELETE ON events FROM readers;
 		ALTER DATABASE postgres OWNER TO app; CREATE VIEW report AS TABLE orders; ALTER VIEW report OWNER TO pg_database_owner`)
 	f.target.MustRun(`CREATE ROLE earlier; GRANT CREATE ON SCHEMA public TO earlier;
 		ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO earlier, PUBLIC; ALTER DEFAULT PRIVILEGES GRANT ALL ON SEQUENCES TO earlier`)
-	assert.Subset(t, f.listFindings(), []string{"unsupported: membership of app in admin", "note: membership of app in readers", "note: role other_app",
-		"note: role locked_out", "note: connection limit of app", "unsupported: privileges of readers on public.events"})
+	expectedFindings := []string{"note: role other_app",
+		"note: role locked_out", "note: connection limit of app", "unsupported: privileges of readers on public.events"}
+	if f.hasSourceVersion(16) {
+		f.source.MustRun("GRANT admin TO app WITH SET FALSE; GRANT readers TO app WITH INHERIT FALSE")
+		expectedFindings = append(expectedFindings, "unsupported: membership of app in admin", "note: membership of app in readers")
+	} else {
+		f.source.MustRun("ALTER ROLE other_app NOINHERIT; GRANT readers TO other_app")
+		expectedFindings = append(expectedFindings, "note: membership of other_app in readers")
+	}
+	assert.Subset(t, f.listFindings(), expectedFindings)
 	f.startFollowing()
 	f.target.Expect("SELECT rolname FROM pg_roles WHERE rolcanlogin AND NOT rolsuper", "app")
 	f.target.Expect("SELECT pg_has_role('app', 'admin', 'MEMBER'), pg_has_role('app', 'readers', 'MEMBER'), viewowner FROM pg_views WHERE viewname = 'report'", "f|f|app")

@@ -49,11 +49,17 @@ func TestSourceRefusesWritesOfItsSubscriptionsAfterCutover(t *testing.T) {
 	upstreamDSN := clustertest.StartPostgres(t, sourceServerSettings...).DSN
 	upstream := sqltest.Connect(t, upstreamDSN)
 	upstream.MustRun(schema + "; CREATE PUBLICATION feed FOR TABLE prices")
-	f.source.MustRun("CREATE SUBSCRIPTION feed CONNECTION '" + upstreamDSN + "' PUBLICATION feed WITH (copy_data = false, disable_on_error)")
+	f.source.MustRun("CREATE SUBSCRIPTION feed CONNECTION '" + upstreamDSN + "' PUBLICATION feed WITH (copy_data = false)")
+	// Each attempt to apply the insert leaves a row version in the partition, even if it fails.
+	hasFailed := "pg_relation_size('prices_other') > 0 AND NOT EXISTS (SELECT FROM pg_locks WHERE relation = 'prices_other'::regclass AND mode = 'RowExclusiveLock')"
+	if f.hasSourceVersion(15) {
+		f.source.MustRun("ALTER SUBSCRIPTION feed SET (disable_on_error)")
+		hasFailed = "NOT subenabled"
+	}
 	f.startFollowing()
 	require.NoError(t, Cutover(f.ctx, f.options, 0, f.options.TargetDSNs[0]))
 	upstream.MustRun("INSERT INTO prices VALUES (1)")
-	f.source.WaitUntil("SELECT NOT subenabled OR EXISTS (TABLE prices) FROM pg_subscription WHERE subname = 'feed'", "t")
+	f.source.WaitUntil("SELECT "+hasFailed+" OR EXISTS (TABLE prices) FROM pg_subscription WHERE subname = 'feed'", "t")
 	f.source.Expect("SELECT count(*) FROM prices", "0")
 	f.target.MustRun("INSERT INTO prices VALUES (2)")
 	f.source.WaitUntil("TABLE prices", "2")

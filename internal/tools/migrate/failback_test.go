@@ -138,11 +138,16 @@ func TestTablesThatCannotFailBackAreRefused(t *testing.T) {
 	f.target.MustRun("CREATE TABLE log (line text, logged_at timestamptz DEFAULT now())")
 	findings, err := Check(f.ctx, f.options)
 	require.NoError(t, err)
-	for _, problem := range []string{"row security applies to its owner in public.orders", "its owner lacks the privileges to write to public.events_other", "its column logged_at is only in Ordex"} {
+	problems, firstTableName := []string{"its column logged_at is only in Ordex"}, "log"
+	// Before version 16, a subscription writes as a superuser.
+	if f.hasSourceVersion(16) {
+		problems, firstTableName = append(problems, "row security applies to its owner in public.orders", "its owner lacks the privileges to write to public.events_other"), "events"
+	}
+	for _, problem := range problems {
 		assert.Contains(t, fmt.Sprint(findings), "it cannot fail back, since "+problem)
 	}
 	f.startFollowing()
-	require.ErrorContains(t, Cutover(f.ctx, f.options, 0, f.options.TargetDSNs[0]), "table public.events: it cannot fail back")
+	require.ErrorContains(t, Cutover(f.ctx, f.options, 0, f.options.TargetDSNs[0]), "table public."+firstTableName+": it cannot fail back")
 }
 
 func TestMigrationAfterFailbackCopiesAgain(t *testing.T) {

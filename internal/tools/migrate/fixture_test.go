@@ -3,6 +3,7 @@ package migrate
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/url"
@@ -44,6 +45,11 @@ func newFixtureWithSource(t *testing.T, sourceDSN, script string) *fixture {
 	f := &fixture{t, ctx, options, sqltest.Connect(t, sourceDSN), sqltest.Connect(t, targetDSN)}
 	f.source.MustRun(script)
 	return f
+}
+
+// hasSourceVersion reports whether the source has at least majorVersion.
+func (f *fixture) hasSourceVersion(majorVersion int) bool {
+	return f.source.MustRun(fmt.Sprintf("SELECT current_setting('server_version_num')::int >= %d", majorVersion*10000)) == "t"
 }
 
 func readScript(t *testing.T, name string) string {

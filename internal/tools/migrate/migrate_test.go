@@ -101,7 +101,12 @@ func TestApplicationIsMigratedDespiteRestartsAndLostCommits(t *testing.T) {
 }
 
 func TestUnsupportedObjectsAreListedAndSkipped(t *testing.T) {
-	f := newFixture(t, readScript(t, "unsupported.sql"))
+	f, script, itemsQuery := newFixture(t, "SELECT"), readScript(t, "unsupported.sql"), "TABLE items"
+	if !f.hasSourceVersion(18) {
+		// The source has only stored generated columns, and cannot publish them.
+		script, itemsQuery = strings.ReplaceAll(script, "VIRTUAL", "STORED"), "SELECT id, location, amount, code FROM items"
+	}
+	f.source.MustRun(script)
 	findings, err := Check(f.ctx, f.options)
 	require.NoError(t, err)
 	var objects []string
@@ -120,7 +125,7 @@ func TestUnsupportedObjectsAreListedAndSkipped(t *testing.T) {
 	f.startFollowing()
 	f.source.MustRun("UPDATE items SET id = 3 - id; INSERT INTO items VALUES (3, '(3,4)', 5); UPDATE prices SET net = 11")
 	assert.Empty(t, f.listDifferences())
-	f.assertEqualResults("TABLE items", "SELECT id, net FROM prices")
+	f.assertEqualResults(itemsQuery, "SELECT id, net FROM prices")
 }
 
 func TestChangesOfTargetAreReported(t *testing.T) {
@@ -194,7 +199,12 @@ func TestFailbackReturnsWritesAndSequences(t *testing.T) {
 	require.NoError(t, Cutover(f.ctx, f.options, 0, f.options.TargetDSNs[0]))
 	require.NoError(t, start.wait())
 
-	f.target.MustRun(`INSERT INTO customers (email) VALUES ('new'); INSERT INTO sales.orders (history) VALUES ('{new}'); INSERT INTO prices VALUES (1, 2);
+	if f.hasSourceVersion(18) {
+		f.target.MustRun("INSERT INTO prices VALUES (1, 2)")
+	} else {
+		f.target.MustRun("INSERT INTO prices VALUES (1)")
+	}
+	f.target.MustRun(`INSERT INTO customers (email) VALUES ('new'); INSERT INTO sales.orders (history) VALUES ('{new}');
 		DELETE FROM customers WHERE id = 1; UPDATE sales.orders SET id = -id WHERE id < 5; UPDATE events SET kind = 9 - kind;
 		UPDATE tags SET label = 'a' WHERE value = 1; UPDATE codes SET code = reverse(code); DELETE FROM versions; INSERT INTO audit VALUES ('new')`)
 	require.NoError(t, Failback(f.ctx, f.options, 0))

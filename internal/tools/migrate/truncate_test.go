@@ -36,9 +36,13 @@ func TestTruncationSurvivesLostCommitsAndVerify(t *testing.T) {
 }
 
 func TestPartitionsAreDetachedAndTruncated(t *testing.T) {
-	f := newFixture(t, `CREATE TABLE names (name text COLLATE "C" PRIMARY KEY) PARTITION BY RANGE (name);
+	f, collation := newFixture(t, "SELECT"), `"en-x-icu"`
+	if f.source.MustRun("SELECT to_regcollation('"+collation+"') IS NULL") == "t" {
+		collation = "ucs_basic" // The server lacks ICU.
+	}
+	f.source.MustRun(`CREATE TABLE names (name text COLLATE "C" PRIMARY KEY) PARTITION BY RANGE (name);
 		CREATE TABLE names_low PARTITION OF names FOR VALUES FROM (MINVALUE) TO ('m'); CREATE TABLE names_other PARTITION OF names DEFAULT;
-		CREATE TABLE words (word text) PARTITION BY RANGE (word COLLATE "en-x-icu");
+		CREATE TABLE words (word text) PARTITION BY RANGE (word COLLATE ` + collation + `);
 		CREATE TABLE words_low PARTITION OF words FOR VALUES FROM (MINVALUE) TO ('m'); CREATE TABLE words_other PARTITION OF words DEFAULT;
 		INSERT INTO names VALUES ('a'), ('Z'), ('z'); INSERT INTO words TABLE names`)
 	require.ErrorIs(t, f.startUntil(f.options, "The copy is complete").stop(), context.Canceled)
@@ -107,7 +111,9 @@ func TestTruncationsOfBatchAreMerged(t *testing.T) {
 func TestTruncationThatDependsOnLocaleFailsCutover(t *testing.T) {
 	t.Parallel()
 	dsn := clustertest.StartPostgres(t, sourceServerSettings...).DSN
-	sqltest.Connect(t, dsn).MustRun("CREATE DATABASE plain TEMPLATE template0 LOCALE_PROVIDER libc LOCALE 'C'")
+	if server := sqltest.Connect(t, dsn); strings.Contains(server.Run("CREATE DATABASE plain TEMPLATE template0 LOCALE_PROVIDER libc LOCALE 'C'"), "ERROR 42601") {
+		server.MustRun("CREATE DATABASE plain TEMPLATE template0 LOCALE 'C'") // PostgreSQL 14 has only that provider.
+	}
 	f := newFixtureWithSource(t, dsn+"&dbname=plain", `CREATE TABLE words (name text) PARTITION BY LIST (lower(name));
 		CREATE TABLE words_e PARTITION OF words FOR VALUES IN ('é'); CREATE TABLE words_other PARTITION OF words DEFAULT; INSERT INTO words VALUES ('é'), ('É')`)
 	f.startFollowing()
