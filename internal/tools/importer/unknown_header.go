@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -21,6 +22,8 @@ type unknownHeader struct {
 	fields []headerField
 	// rowCount counts the inspected rows, and yearRowCount those with a year in each field where the line has one.
 	rowCount, yearRowCount int
+	// firstRow judges that row as a header, since this line may be a title.
+	firstRow *unknownHeader
 }
 
 type headerField struct {
@@ -43,6 +46,17 @@ func newUnknownHeader(names []string) *unknownHeader {
 }
 
 func (h *unknownHeader) inspectRow(values []string) {
+	if strings.TrimSpace(strings.Join(values, "")) == "" {
+		return
+	}
+	if h.compareRow(values); h.firstRow == nil {
+		h.firstRow = newUnknownHeader(values)
+	} else {
+		h.firstRow.compareRow(values)
+	}
+}
+
+func (h *unknownHeader) compareRow(values []string) {
 	hasSameYears := true
 	for index := range min(len(values), len(h.fields)) {
 		field := &h.fields[index]
@@ -77,12 +91,28 @@ func (h *unknownHeader) check(options Options, nullText string) (isCertain bool,
 			hasName = true
 		}
 	}
-	// A report has a column for each of several years, and few such numbers in its rows.
-	isReport := isYearSeries(values) && 10*h.yearRowCount < h.rowCount
-	if len(values) > 0 && !hasName && !isReport {
+	if len(values) > 0 && !hasName && !h.isReportHeader(values) {
 		return false, fmt.Errorf("names none of the columns and has the value %.80q, so it may be a row: omit --header if it is one, or else pass --force-header", values[0])
 	}
+	mayBeTitle := len(h.fields) != len(options.TargetTypes) || slices.ContainsFunc(h.fields, func(field headerField) bool { return field.text == "" })
+	if mayBeTitle && h.firstRow != nil && h.firstRow.isReportHeader(h.firstRow.listNumbers()) {
+		return false, errors.New("names none of the columns and precedes a series of years, so it may be a title: remove it if it is one, or else pass --force-header")
+	}
 	return hasName && len(values) == 0, nil
+}
+
+func (h *unknownHeader) listNumbers() (numbers []string) {
+	for _, field := range h.fields {
+		if field.shape == getShape("1") {
+			numbers = append(numbers, field.text)
+		}
+	}
+	return numbers
+}
+
+// isReportHeader reports whether values, which are fields of the line, name a column for each of several years. Few rows have years there.
+func (h *unknownHeader) isReportHeader(values []string) bool {
+	return isYearSeries(values) && 10*h.yearRowCount < h.rowCount
 }
 
 // isYearSeries reports whether texts are at least two years, at a regular interval of at most a decade.
