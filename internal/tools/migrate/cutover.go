@@ -82,6 +82,9 @@ func Cutover(ctx context.Context, options Options, quietPeriod time.Duration, fa
 		if err := s.checkCutoverCurrent(ctx); err != nil {
 			return cmp.Or(s.dropPublication(ctx), s.enableFailback(ctx, false), err)
 		}
+		if err := s.fenceSequences(ctx); err != nil {
+			return err
+		}
 		s.reportProgress("Ordex has all writes and sequences: the application can use it now")
 		s.reportProgress("The source refuses writes until 'ordex migrate failback', or DROP SCHEMA %s CASCADE", s.getFenceName())
 		if err := s.dropPublication(ctx); err != nil {

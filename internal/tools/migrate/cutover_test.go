@@ -2,10 +2,13 @@ package migrate
 
 import (
 	"context"
+	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -41,6 +44,47 @@ func TestSourceRefusesWritesAfterCutover(t *testing.T) {
 	f.source.MustRun("DROP SCHEMA " + f.target.MustRun("SELECT replace(name, 'migration', 'cutover') FROM ordex_migration.state") + " CASCADE; DELETE FROM log")
 	assert.ErrorContains(t, Cutover(f.ctx, f.options, 0, ""), "has been writable since")
 	assert.ErrorContains(t, Start(f.ctx, f.options, false), "has been writable since")
+}
+
+func TestSourceRefusesNextvalAfterCutover(t *testing.T) {
+	const definitionsQuery = "SELECT sequencename, increment_by, cycle FROM pg_sequences ORDER BY 1"
+	const valuesQuery = "SELECT nextval('invoices'), nextval('tickets'), nextval('countdown')"
+	for name, hasFailback := range map[string]bool{"drop": false, "failback": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, smallSchema+`; CREATE SEQUENCE invoices; CREATE SEQUENCE tickets AS smallint INCREMENT 5 CYCLE; CREATE SEQUENCE countdown INCREMENT -1;
+				SELECT nextval('tickets'), nextval('countdown')`)
+			definitions, failbackDSN := f.source.MustRun(definitionsQuery), ""
+			if hasFailback {
+				failbackDSN = f.options.TargetDSNs[0]
+			}
+			f.startFollowing()
+			// These values are taken between the end of the migration and the fence of the sequences.
+			options, client := f.options, sqltest.Connect(t, f.options.SourceDSN)
+			takeValues := sync.OnceFunc(func() { assert.Equal(t, "6|-2", client.Run("SELECT nextval('tickets'), nextval('countdown')")) })
+			options.SourceDSN = startProxy(t, options.SourceDSN, func(client, server net.Conn, _ *sync.WaitGroup) {
+				_, _ = io.Copy(hookWriter{server, "CREATE EVENT TRIGGER", takeValues}, client)
+			})
+			require.NoError(t, Cutover(f.ctx, options, 0, failbackDSN))
+			require.NoError(t, Cutover(f.ctx, f.options, 0, failbackDSN))
+			f.source.MustRun("CREATE SCHEMA other; DROP SCHEMA other")
+			for _, sequenceName := range []string{"invoices", "tickets", "countdown"} {
+				f.source.Expect("SELECT nextval('"+sequenceName+"')", "ERROR 2200H")
+			}
+			f.target.Expect(valuesQuery, "1|11|-3")
+			if hasFailback {
+				require.NoError(t, Failback(f.ctx, f.options, 0))
+				f.source.Expect(valuesQuery, "2|16|-4")
+			} else {
+				fenceName := f.target.MustRun("SELECT replace(name, 'migration', 'cutover') FROM ordex_migration.state")
+				f.target.MustRun("DROP SCHEMA ordex_migration CASCADE")
+				assert.Contains(t, f.listFindings(), "error: schema "+fenceName)
+				f.source.MustRun("DROP SCHEMA " + fenceName + " CASCADE")
+				f.source.Expect(valuesQuery, "1|11|-3")
+			}
+			f.source.Expect(definitionsQuery, definitions)
+			f.source.Expect("SELECT oid FROM pg_event_trigger UNION ALL SELECT oid FROM pg_namespace WHERE nspname ~ 'ordex'", "")
+		})
+	}
 }
 
 func TestSourceRefusesWritesOfItsSubscriptionsAfterCutover(t *testing.T) {

@@ -1,7 +1,7 @@
 -- The objects of the source, in an order in which they can be created, apart from views that depend on later views.
 -- An object's first statement is exact, and any other an approximation. It has none if it cannot be migrated.
 WITH schemas AS (
-	SELECT * FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname <> 'information_schema' AND nspname !~ '^ordex_(cutover|failback)_[a-z2-7]{10}$'
+	SELECT * FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname <> 'information_schema' AND nspname !~ '^ordex_(cutover|failback)_[a-z2-7]{10}(_sequences)?$'
 ), extension_members AS (
 	SELECT classid, objid FROM pg_depend WHERE deptype = 'e'
 ), all_relations AS (

@@ -1,15 +1,15 @@
 """docs/migration.md: after the cutover, Ordex has all writes and sequences.
 
-A forgotten job takes an invoice number from a sequence of the source.
+A forgotten job takes a number from the sequence of a serial column of the source.
 Expected: it gets an error, or a number that Ordex does not give too.
 Actual: both databases give the same number.
 --control takes the number before the cutover.
 """
 from migration_support import *
 
-QUERY = "SELECT nextval('invoices')"
+QUERY = "SELECT nextval('orders_id_seq')"
 with Cluster(gateway_count=1) as cluster, Postgres() as source:
-    start_migration(cluster, source, "CREATE TABLE orders (id int PRIMARY KEY); CREATE SEQUENCE invoices")
+    start_migration(cluster, source, "CREATE TABLE orders (id serial PRIMARY KEY)")
     if not IS_CONTROL:
         run_migrate(cluster, source, "cutover")
     source_value = None
