@@ -9,5 +9,5 @@
   It asks all stores instead of nine, so that any group that can commit suffices.
 - **Rejected:** Refusing snapshots too: reads from the last replica of a group would stop at an election.
 - **Test:** `TestNewLeaderCommitsNothingUntilStoresConfirmItsHistory`.
-- **Cost:** After an election while no group has a majority, schema changes and new blocks of sequences wait too. One call per store at each election. A
-  restarted gateway can still read the old members' catalog until a store answers.
+- **Cost:** After an election while no group has a majority, schema changes, new blocks of sequences and the start of a gateway wait too. One call per
+  store at each election.
