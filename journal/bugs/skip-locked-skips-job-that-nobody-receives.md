@@ -7,7 +7,8 @@
   - A request skipped a key whose holder had ended, and locked later ones. Once meta had reported the end, the statement released them and took the earlier key.
   - A short result released its rows and restarted. Before that release was added, it kept them until its transaction ended, even if it then returned newer rows.
 - **Fix:** A request locks only the first keys that the limit needs, until meta has confirmed the holders of those that it skips. A restart keeps its
-  locks, and its next attempt takes those rows first. The same workers then gave no such scan among 5,151, nor among 6,106 beside moves and network faults.
-- **Test:** `TestDeferredWrites/EndedHolderCausesNoLockOfALaterKey` and `RestartReturnsTheKeysThatItHasLocked` in `kv/transaction`.
+  locks, and its next attempt takes those rows first. If it no longer finds one among its candidates, the end of the statement releases that.
+  The same workers then gave no such scan among 5,151, nor among 6,106 beside moves and network faults.
+- **Test:** `TestDeferredWrites/EndedHolderCausesNoLockOfALaterKey`, `RestartReturnsTheKeysThatItHasLocked` and `RestartReleasesTheKeysThatItDoesNotReturn` in `kv/transaction`.
 - **Cost:** A claim that skips one of its first rows makes a second call to the store, and the first examines the whole batch (not timed).
 - **Limit:** A request whose reply is lost, or that meets a move, still releases its locks and asks for the same keys again at once.

@@ -43,6 +43,7 @@ func TestDeferredWrites(t *testing.T) {
 	t.Run("ShortResultOmitsNoFreeKey", f.testShortResult)
 	t.Run("CommitHasNoLockTimeout", f.testCommitHasNoLockTimeout)
 	t.Run("RestartReturnsTheKeysThatItHasLocked", f.testRestartReturnsLockedKeys)
+	t.Run("RestartReleasesTheKeysThatItDoesNotReturn", f.testRestartReleasesUnusedKeys)
 	t.Run("EndedHolderCausesNoLockOfALaterKey", f.testEndedHolder)
 	t.Run("LostLocksFailTheCommit", f.testLostLocks)
 	t.Run("WriteWithoutItsLockGivesNoAnswer", f.testWriteWithLostLock)
@@ -359,6 +360,30 @@ func (f writeFixture) testRestartReturnsLockedKeys(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []int{0, 2}, indexes)
 	require.NoError(t, kvtest.CommitWrites(t.Context(), f.client, func(w *kv.Transaction) { w.LockWithoutWaiting(second, storepb.LockMode_LOCK_MODE_UPDATE) }))
+}
+
+func (f writeFixture) testRestartReleasesUnusedKeys(t *testing.T) {
+	index := kvtest.CreateIndex(t, f.client, 1)
+	unused, returned := index.MakeKey(1), index.MakeKey(2)
+	writes := f.client.BeginTransaction(kvtest.BeginReader(t, f.client))
+	for _, keys := range [][][]byte{{unused, returned}, {returned}} {
+		writes.BeginStatement(readCommitted)
+		indexes, err := writes.LockAvailable(t.Context(), keys, storepb.LockMode_LOCK_MODE_UPDATE, 2)
+		require.NoError(t, err)
+		require.Len(t, indexes, len(keys))
+		if len(keys) > 1 {
+			require.NoError(t, writes.RestartStatement(t.Context()))
+		}
+	}
+	require.NoError(t, writes.EndStatement(t.Context()))
+	tryLock := func(key []byte) error {
+		return kvtest.CommitWrites(t.Context(), f.client, func(w *kv.Transaction) { w.LockWithoutWaiting(key, storepb.LockMode_LOCK_MODE_UPDATE) })
+	}
+	require.NoError(t, tryLock(unused))
+	require.ErrorAs(t, tryLock(returned), new(*kv.LockUnavailableError))
+	require.NoError(t, writes.RollBackTo(t.Context(), kv.Savepoint{}))
+	require.NoError(t, tryLock(returned))
+	require.NoError(t, writes.Commit(t.Context()))
 }
 
 func (f writeFixture) testEndedHolder(t *testing.T) {

@@ -103,7 +103,7 @@ func (t *Transaction) takeFlush(kind flushKind) *flush {
 	f := t.newFlush(t.statement, kind, t.buffers[kind])
 	t.buffers[kind] = writeBuffer{}
 	t.reuse.assignRows(f)
-	f.isUnordered = t.usesLockTables && kind == flushWrites && f.rows.prepared == nil
+	f.isUnordered = t.usesLockTables && kind == flushWrites
 	return f
 }
 

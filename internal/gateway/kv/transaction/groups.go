@@ -89,7 +89,7 @@ func (s *groupSet) recordUndo(request *storepb.UndoRequest, outcome *storepb.Out
 		outcome = nil
 	}
 	return s.update(request.GroupId, outcome, func(group groupWrites) groupWrites {
-		if !request.KeepsLocks {
+		if !request.KeepsLocks && group.lockSequence <= request.ThroughSequence {
 			group.lockSequence = min(group.lockSequence, request.AfterSequence)
 		}
 		if request.HasNoIntents {

@@ -59,6 +59,9 @@ type statementWaits struct {
 	hasMissedRows bool
 	// earlierClaims are those of the previous attempt, whose locks the statement still holds.
 	earlierClaims claimedKeys
+	// earlierSequence is the last one of the attempts that were undone with their locks kept.
+	earlierSequence uint32
+	hasUnusedClaims bool
 }
 
 func (w *statementWaits) getStartTime() int64 {

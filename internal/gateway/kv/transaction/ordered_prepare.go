@@ -53,7 +53,7 @@ func (f *flush) prepareInOrder(ctx context.Context, requests []*writeRequest) er
 
 // lockBuffer locks the keys of the buffer in the statement's order. It gives errLockTablesFull if they are too many.
 func (f *flush) lockBuffer(ctx context.Context) error {
-	locks := &flush{transaction: f.transaction, statement: f.statement, kind: f.kind, buffer: f.buffer, isUnlogged: true}
+	locks := &flush{transaction: f.transaction, statement: f.statement, kind: f.kind, buffer: f.buffer, isUnlogged: true, rows: f.rows}
 	locks.buffer.sortWrites(locks.buffer.writes, nil)
 	var writes []*bufferedWrite
 	for index := range locks.buffer.writes {

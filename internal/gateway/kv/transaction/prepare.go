@@ -193,6 +193,8 @@ func (f *flush) receiveOutcome(ctx context.Context, request *writeRequest, call 
 		// The prepare that follows the lock of a row's primary key reports the conflict again.
 		if !f.isUnlogged || f.rows.conflictingKeys == nil {
 			t.hasConflict.Store(true)
+		} else {
+			t.hasSkippedRows.Store(true)
 		}
 	} else if request.outcome.Code != storepb.Code_CODE_OK {
 		return nil

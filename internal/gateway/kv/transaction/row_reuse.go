@@ -172,7 +172,8 @@ func (f *flush) prepareRows(ctx context.Context, previous *task) error {
 	if err := f.prepareBuffer(ctx, previous); err != nil {
 		return err
 	}
-	f.rows.conflictingKeys = nil
+	// The other writes share the sequence of their rows, and so cannot be released alone.
+	f.rows.conflictingKeys, f.isUnordered = nil, false
 	f.buffer = writeBuffer{data: all.data, writes: all.writes[:0]}
 	for row := range all.listRows() {
 		if !conflictingKeys[string(all.getKey(&row[0]))] {

@@ -69,6 +69,7 @@ func (t *Transaction) startUndo(savepoint Savepoint, keepsLocks bool) {
 		}
 		t.hasSkippedRows.Store(false)
 		if keepsLocks {
+			t.waiter.earlierSequence = t.sequence
 			return t.undo(ctx, after, t.sequence, true)
 		}
 		t.hasConflict.Store(false)

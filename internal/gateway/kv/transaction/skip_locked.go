@@ -97,13 +97,36 @@ func selectKeys(keys [][]byte, indexes []int) [][]byte {
 func (c claimedKeys) sortIndexes(keys [][]byte) []int {
 	claimed, others := []int(nil), make([]int, 0, len(keys))
 	for index, key := range keys {
-		if c.callCount == 1 && slices.ContainsFunc(c.keys, func(other []byte) bool { return bytes.Equal(key, other) }) {
+		if c.callCount == 1 && c.contains(key) {
 			claimed = append(claimed, index)
 		} else {
 			others = append(others, index)
 		}
 	}
 	return slices.Insert(others, 0, claimed...)
+}
+
+func (c claimedKeys) contains(key []byte) bool {
+	return slices.ContainsFunc(c.keys, func(other []byte) bool { return bytes.Equal(key, other) })
+}
+
+// recordClaims follows each attempt. It notes whether the statement may hold keys that an earlier one has claimed and this one has not.
+func (t *Transaction) recordClaims() {
+	w, claims := &t.waiter, t.statement.claims
+	if w.earlierClaims.callCount > 1 || slices.ContainsFunc(w.earlierClaims.keys, func(key []byte) bool { return !claims.contains(key) }) {
+		w.hasUnusedClaims = true
+	}
+	w.earlierClaims = claims
+}
+
+// releaseUnusedClaims follows the last attempt, which has taken all of its locks under sequences of its own.
+func (t *Transaction) releaseUnusedClaims(ctx context.Context) error {
+	if t.recordClaims(); !t.waiter.hasUnusedClaims || t.waiter.earlierSequence == 0 {
+		return nil
+	}
+	after, through := t.statement.start.sequence, t.waiter.earlierSequence
+	t.waiter.recordRelease(after, through)
+	return t.sendUndo(ctx, t.groups.listLocksAfter(after), after, through, false)
 }
 
 func (t *Transaction) skipsChangedKeys() bool {

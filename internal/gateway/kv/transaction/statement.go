@@ -129,6 +129,9 @@ func (t *Transaction) endStatement(ctx context.Context, referencedKeys [][]byte,
 	if err == nil {
 		err = t.checkAttempt()
 	}
+	if err == nil && t.err == nil && !isCommitNext {
+		err = t.releaseUnusedClaims(ctx)
+	}
 	if _ = t.Fail(err); t.err != nil {
 		return false, t.err
 	}
@@ -183,7 +186,7 @@ func (t *Transaction) RestartStatement(ctx context.Context) error {
 		t.waitForLeadersRow(ctx)
 	}
 	t.restartCount++
-	t.waiter.earlierClaims = t.statement.claims
+	t.recordClaims()
 	if t.waiter.deadlocked == nil && t.reuse.isComplete {
 		t.restartWithoutUndo()
 		return nil

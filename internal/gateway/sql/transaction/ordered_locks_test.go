@@ -81,6 +81,14 @@ func TestWaitingStatementHoldsNoIndexEntryOrLaterRow(t *testing.T) {
 		c.observer.Expect("SELECT id FROM jobs WHERE id = 2 FOR UPDATE NOWAIT", "2")
 		c.first.MustRun("ROLLBACK")
 	})
+	// An update of over 4 MiB sends its rows before its other writes.
+	c.first.MustRun("DELETE FROM jobs; INSERT INTO jobs SELECT i, i, 'new' FROM generate_series(1, 120) i; ALTER TABLE jobs ADD COLUMN body text")
+	c.first.MustRun("BEGIN; UPDATE jobs SET state = 'paid' WHERE id = 1")
+	c.expectAfterWait(c.second, "UPDATE jobs SET body = repeat('x', 40000)", "UPDATE 120", func() {
+		c.observer.MustRun("SELECT FROM jobs WHERE id > 1 FOR UPDATE NOWAIT")
+		c.first.MustRun("COMMIT")
+	})
+	c.first.Expect("SELECT count(body), count(*) FILTER (WHERE state = 'paid') FROM jobs", "120|1")
 	for _, rowCount := range []int{120, 17000} {
 		c.first.MustRun(fmt.Sprintf("DELETE FROM jobs; INSERT INTO jobs SELECT i, i, 'new' FROM generate_series(1, %d) i", rowCount))
 		c.first.MustRun("BEGIN; SELECT FROM jobs WHERE id = 1 FOR UPDATE")
