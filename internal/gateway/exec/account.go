@@ -107,7 +107,9 @@ func (m *stageMemory) grow(ctx context.Context, byteCount int) error {
 		return nil
 	}
 	if b.capacityBytes+missingBytes > b.limitBytes && !b.tryRaiseLimit(missingBytes, byteCount) {
-		return newBudgetError(b.capacityBytes+missingBytes, b.limitBytes)
+		if b.releaseUnusedShares(m); b.capacityBytes+missingBytes > b.limitBytes {
+			return newBudgetError(b.capacityBytes+missingBytes, b.limitBytes)
+		}
 	}
 	if err := b.pool.reserveMore(ctx, b.getPriority(missingBytes), missingBytes, b.capacityBytes); err != nil {
 		return err

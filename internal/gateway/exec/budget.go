@@ -18,7 +18,7 @@ const (
 
 // budget divides one query's memory limit among its stages.
 //
-// Admission reserves a share for every stage in one step, and no stage can take another's share, so the
+// Admission reserves a share for every stage in one step, and no stage takes another's share unless it would fail, so the
 // oldest position of every stage can always progress (I15). Read-ahead is confined to a part of what sorts
 // and tables leave, which is divided between the lookups. So one stage cannot starve the next, and read-ahead
 // shrinks as a table grows, instead of being discarded and fetched again.
@@ -140,6 +140,16 @@ func (b *budget) releaseUnusedCapacity() {
 		}
 	}
 	b.dropIdleValues(b.getMaxIdleBytes())
+}
+
+// releaseUnusedShares is the last resort of requester. The other stages may have ended, as those of a competing plan that has lost.
+func (b *budget) releaseUnusedShares(requester *stageMemory) {
+	for _, m := range b.stages {
+		if unusedBytes := m.capacityBytes - m.totalBytes; unusedBytes > 0 && m != requester {
+			m.addCapacity(-unusedBytes)
+			b.pool.Release(unusedBytes)
+		}
+	}
 }
 
 func newBudgetError(neededBytes, limitBytes int) error {

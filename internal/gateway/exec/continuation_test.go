@@ -157,3 +157,15 @@ func TestMergeOfWideRowsFitsItsBudget(t *testing.T) {
 		d.requireReferenceResult(steps, Options{BudgetBytes: 1 << 20}, columns[1])
 	}
 }
+
+func TestStageThatWouldFailTakesTheUnusedShares(t *testing.T) {
+	const limitBytes = 256 << 10
+	b := &budget{discardReadAhead: func() {}, evictBuffers: func() error { return nil }}
+	idle, busy := &account{stageMemory: b.addStage(memoryForReplies)}, &account{stageMemory: b.addStage(memoryForReplies)}
+	b.admittedCount = len(b.stages)
+	require.NoError(t, b.admit(t.Context(), NewMemoryPool(1<<30), limitBytes, 0))
+	defer b.close()
+	require.NoError(t, idle.reserve(t.Context(), 100))
+	require.NoError(t, busy.reserve(t.Context(), limitBytes-100))
+	require.Error(t, busy.reserve(t.Context(), 1))
+}
