@@ -61,7 +61,7 @@ func (t *Table) Acquire(request *storepb.AcquireRequest, reader mvcc.KeyReader) 
 		outcome, err = a.lockInOrder(writes)
 	}
 	if err == nil && outcome.Code == storepb.Code_CODE_OK && len(request.ReferencedKeys) > 0 {
-		outcome.HasLockedReferences, err = a.lockReferences()
+		outcome.HasLockedReferences, err = a.lockReferences(writes)
 	}
 	if err != nil {
 		return nil, err
@@ -422,8 +422,8 @@ func passesProgram(program, key, value []byte) bool {
 	return isMatch && err == nil
 }
 
-// lockReferences reports whether it has locked all referenced keys. It releases none, since a write of the request may have the same lock.
-func (a *acquisition) lockReferences() (bool, error) {
+// lockReferences reports whether it has locked all referenced keys. writes are those of the request.
+func (a *acquisition) lockReferences(writes []storepb.Write) (bool, error) {
 	for _, key := range a.ReferencedKeys {
 		write := storepb.Write{Kind: storepb.LockKeyShare, Key: key}
 		result, err := a.tryLock(write, true, false)
@@ -431,6 +431,10 @@ func (a *acquisition) lockReferences() (bool, error) {
 			return false, err
 		}
 		if !result.exists() || result.state.OwnWrite == 0 && result.state.Timestamp > a.ReadTimestamp {
+			// A later checkVersion would take this lock as proof that the row was checked. One of writes has been, and may share the lock.
+			if !slices.ContainsFunc(writes, func(other storepb.Write) bool { return bytes.Equal(other.Key, key) }) {
+				a.unlock(write)
+			}
 			return false, nil
 		}
 	}

@@ -21,6 +21,7 @@ func TestLockWaits(t *testing.T) {
 		"a duplicate key is checked again after a wait":     testDuplicateAfterWait,
 		"DO NOTHING ends although rows keep being deleted":  testDoNothingEnds,
 		"KEY SHARE refuses a row that was inserted again":   testKeyShareAfterReinsertion,
+		"a child refuses a parent that was inserted again":  testReferenceAfterReinsertion,
 		"a retry forgets the parents of its first attempt":  testRetryForgetsParents,
 	})
 }
@@ -179,5 +180,17 @@ func testKeyShareAfterReinsertion(c clientPair) {
 		c.first.Expect("SELECT amount FROM items WHERE id = 1 FOR KEY SHARE", "100")
 		c.first.Expect("SELECT amount FROM items FOR KEY SHARE", "ERROR 40001")
 		c.first.MustRun("ROLLBACK")
+	}
+}
+
+func testReferenceAfterReinsertion(c clientPair) {
+	for _, separator := range []string{"", "COMMIT; BEGIN"} {
+		c.first.MustRun(createItems + "; " + insertItem + "; CREATE TABLE item_notes (item_id int REFERENCES items)")
+		c.first.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM items")
+		c.second.MustRun("BEGIN; DELETE FROM items WHERE id = 2; " + separator + "; " + insertItem + "; COMMIT")
+		c.second.MustRun("UPDATE items SET amount = 0")
+		c.first.MustRun("INSERT INTO item_notes VALUES (1)")
+		c.first.Expect("INSERT INTO item_notes VALUES (2)", "ERROR 40001")
+		c.first.MustRun("ROLLBACK; DROP TABLE item_notes")
 	}
 }
