@@ -102,6 +102,7 @@ func (t *Transaction) newFlush(statement Statement, kind flushKind, buffer write
 func (t *Transaction) takeFlush(kind flushKind) *flush {
 	f := t.newFlush(t.statement, kind, t.buffers[kind])
 	t.buffers[kind] = writeBuffer{}
+	t.statement.flushedKeyCount += len(f.buffer.writes)
 	t.reuse.assignRows(f)
 	f.isUnordered = t.usesLockTables && kind == flushWrites
 	return f

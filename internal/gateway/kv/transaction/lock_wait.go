@@ -19,6 +19,9 @@ const (
 	// maxDeadlockRestartCount is how often a statement gives up its locks to end a deadlock. After that it keeps
 	// them, so that a stream of short transactions cannot starve a long statement.
 	maxDeadlockRestartCount = 32
+	// An attempt that has flushed minCostlyKeyCount keys, and has lost to the same transaction as the previous one, counts costlyRestartWeight
+	// times. The two are probably in a deadlock that no restart ends, and each round takes seconds.
+	minCostlyKeyCount, costlyRestartWeight = 4096, 16
 	// maxReportedReleaseCount bounds LockWaitRequest.Released.
 	maxReportedReleaseCount = 256
 	// A wait is reported to meta after minReportDelay, and then at doubling intervals of up to maxReportDelay. A transaction without
@@ -54,7 +57,9 @@ type statementWaits struct {
 	// deadlocked is the refusal whose wait made the statement the victim of a deadlock, until it has restarted.
 	deadlocked           *storepb.Outcome
 	deadlockRestartCount int
-	hasRestartedEarly    bool
+	// deadlockHolderID is the transaction that the statement waited for when it last was a victim.
+	deadlockHolderID  uint64
+	hasRestartedEarly bool
 	// hasMissedRows reports a restart by CheckShortResult.
 	hasMissedRows bool
 	// earlierClaims are those of the previous attempt, whose locks the statement still holds.
@@ -256,6 +261,20 @@ func (w *lockWaiter) recordVerdict(err error, refusal *storepb.Outcome) error {
 		deadlocks.Inc()
 	}
 	return err
+}
+
+// countDeadlockRestart follows the restart of a victim whose attempt has flushed keyCount keys.
+func (w *statementWaits) countDeadlockRestart(keyCount int) {
+	var holderID uint64
+	if holders := w.deadlocked.Holders; len(holders) > 0 {
+		holderID = holders[0].Transaction.GetId()
+	}
+	if keyCount >= minCostlyKeyCount && holderID != 0 && holderID == w.deadlockHolderID {
+		w.deadlockRestartCount += costlyRestartWeight
+	} else {
+		w.deadlockRestartCount++
+	}
+	w.deadlocked, w.deadlockHolderID = nil, holderID
 }
 
 // yieldToCycle keeps the victim of a deadlock from taking its released locks again before the others of the cycle do.

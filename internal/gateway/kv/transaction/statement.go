@@ -56,6 +56,7 @@ type Statement struct {
 	// hasSkippedChanges reports that LockAvailable has skipped a key whose last holder had committed.
 	hasSkippedChanges bool
 	claims            claimedKeys
+	flushedKeyCount   int
 }
 
 func (s *Statement) restartsOnConflict() bool { return s.IsRestartable && s.MayChangeSnapshot }
@@ -201,7 +202,6 @@ func (t *Transaction) RestartStatement(ctx context.Context) error {
 		return err
 	}
 	err := t.yieldToCycle(ctx)
-	t.waiter.deadlocked = nil
-	t.waiter.deadlockRestartCount++
+	t.waiter.countDeadlockRestart(t.statement.flushedKeyCount)
 	return t.Fail(err)
 }
