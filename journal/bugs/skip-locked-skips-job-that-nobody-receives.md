@@ -11,4 +11,6 @@
   The same workers then gave no such scan among 5,151, nor among 6,106 beside moves and network faults.
 - **Test:** `TestDeferredWrites/EndedHolderCausesNoLockOfALaterKey`, `RestartReturnsTheKeysThatItHasLocked` and `RestartReleasesTheKeysThatItDoesNotReturn` in `kv/transaction`.
 - **Cost:** A claim that skips one of its first rows makes a second call to the store, and the first examines the whole batch (not timed).
-- **Limit:** A request whose reply is lost, or that meets a move, still releases its locks and asks for the same keys again at once.
+- **A third holder:** With all clients and faults, 1 of 5,029 scans still skipped a job, beside a stalled connection. By the history's times, a request that was repeated
+  had released its locks, and lost the job to a later statement. Such a request now keeps its result (`RepeatedRequestKeepsItsKeys`).
+- **Limit:** A request that meets a move, or a repeated one beyond 16,384 locks, still releases its locks and asks for the same keys again.

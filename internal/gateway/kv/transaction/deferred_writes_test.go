@@ -44,6 +44,7 @@ func TestDeferredWrites(t *testing.T) {
 	t.Run("CommitHasNoLockTimeout", f.testCommitHasNoLockTimeout)
 	t.Run("RestartReturnsTheKeysThatItHasLocked", f.testRestartReturnsLockedKeys)
 	t.Run("RestartReleasesTheKeysThatItDoesNotReturn", f.testRestartReleasesUnusedKeys)
+	t.Run("RepeatedRequestKeepsItsKeys", f.testRepeatedRequestKeepsKeys)
 	t.Run("EndedHolderCausesNoLockOfALaterKey", f.testEndedHolder)
 	t.Run("LostLocksFailTheCommit", f.testLostLocks)
 	t.Run("WriteWithoutItsLockGivesNoAnswer", f.testWriteWithLostLock)
@@ -383,6 +384,29 @@ func (f writeFixture) testRestartReleasesUnusedKeys(t *testing.T) {
 	require.ErrorAs(t, tryLock(returned), new(*kv.LockUnavailableError))
 	require.NoError(t, writes.RollBackTo(t.Context(), kv.Savepoint{}))
 	require.NoError(t, tryLock(returned))
+	require.NoError(t, writes.Commit(t.Context()))
+}
+
+func (f writeFixture) testRepeatedRequestKeepsKeys(t *testing.T) {
+	key := kvtest.CreateIndex(t, f.client, 1).MakeKey(1)
+	var acquireCount, undoCount atomic.Int32
+	proxy := kvtest.StartFaultProxy(t)
+	proxy.Inject(func(_ string, method transport.Method) kvtest.Fault {
+		if method == storepb.MethodUndo {
+			undoCount.Add(1)
+		}
+		return kvtest.Fault{IsBroken: method == storepb.MethodAcquire && acquireCount.Add(1) == 1}
+	})
+	client := kvtest.OpenClient(t, f.cluster, proxy, kv.Config{})
+	writes := client.BeginTransaction(kvtest.BeginReader(t, client))
+	writes.BeginStatement(readCommitted)
+	indexes, err := writes.LockAvailable(t.Context(), [][]byte{key}, storepb.LockMode_LOCK_MODE_UPDATE, 1)
+	require.NoError(t, err)
+	require.Equal(t, []int{0}, indexes)
+	require.Zero(t, undoCount.Load())
+	require.NoError(t, writes.EndStatement(t.Context()))
+	err = kvtest.CommitWrites(t.Context(), f.client, func(w *kv.Transaction) { w.LockWithoutWaiting(key, storepb.LockMode_LOCK_MODE_UPDATE) })
+	require.ErrorAs(t, err, new(*kv.LockUnavailableError))
 	require.NoError(t, writes.Commit(t.Context()))
 }
 

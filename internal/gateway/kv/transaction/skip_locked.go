@@ -119,7 +119,7 @@ func (t *Transaction) recordClaims() {
 	w.earlierClaims = claims
 }
 
-// releaseUnusedClaims follows the last attempt, which has taken all of its locks under sequences of its own.
+// releaseUnusedClaims follows the last attempt, which has taken all of its locks under sequences above earlierSequence.
 func (t *Transaction) releaseUnusedClaims(ctx context.Context) error {
 	if t.recordClaims(); !t.waiter.hasUnusedClaims || t.waiter.earlierSequence == 0 {
 		return nil
@@ -174,8 +174,8 @@ func (t *Transaction) tryLocks(ctx context.Context, search *lockSearch, keys [][
 	if err == nil {
 		err = f.sendRequests(ctx, requests)
 	}
-	// A repeated request may have locked more keys than it reports.
-	isValid, areSkipsCurrent := !f.hasUnansweredAttempt, true
+	// A repeated request may have locked more keys than it reports. Only those in memory can be released without the others.
+	isValid, areSkipsCurrent := f.isUnlogged || !f.hasUnansweredAttempt, true
 	for index := 0; index < len(requests) && err == nil; index++ {
 		request := requests[index]
 		var isCurrent bool
@@ -213,6 +213,10 @@ func (t *Transaction) tryLocks(ctx context.Context, search *lockSearch, keys [][
 		for _, rank := range request.outcome.SkippedRanks {
 			search.isLocked[string(candidates[rank])] = false
 		}
+	}
+	if f.hasUnansweredAttempt {
+		// The end of the statement locks its keys again, and then releases all locks up to here.
+		t.checkedLocks, t.waiter.hasUnusedClaims, t.waiter.earlierSequence = writeBuffer{}, true, f.sequence
 	}
 	return nil
 }
