@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -79,10 +80,10 @@ func (r *identityRecorder) closeFile() {
 	}
 }
 
-// recordAcknowledgment precedes the acknowledgment of any entry that the log has now.
+// recordAcknowledgment precedes the sealed acknowledgments, and follows their sync, so that the disk has the position.
 func (m *member) recordAcknowledgment() {
-	if m.identity.file != nil {
-		m.identity.acknowledged = getLastPosition(m.log)
+	if m.identity.file != nil && len(m.sealed.messages) > 0 {
+		m.identity.acknowledged = m.sealed.last
 		m.saveIdentity()
 	}
 }
@@ -95,15 +96,32 @@ func (m *member) canResumeIdentity() bool {
 	}
 	membership, acknowledged := previous.GetMembership(), decodePosition(previous.GetAcknowledged())
 	own := findMember(membership, previous.GetReplicaId())
-	isSameVoter := own != nil && !own.GetIsLearner() && decodeNode(own.GetNode()) == m.host.self && membership.GetClusterId() == m.metaRecord.GetClusterId()
+	isSameMember := own != nil && decodeNode(own.GetNode()) == m.host.self && membership.GetClusterId() == m.metaRecord.GetClusterId()
 	isSameEpoch := membership.GetEpoch() == m.getMinEpoch() && membership.GetEpoch() == acknowledged.Epoch()
 	hasAcknowledged := m.log.Holds(acknowledged.Term, acknowledged.Index) || getBasePosition(m.log).Covers(acknowledged)
-	// The commit index is not recorded, and without it Raft could campaign with an outdated membership.
-	hasLaterChange := m.findLastChange().GetPosition().GetIndex() > membership.GetIndex()
-	return isSameVoter && isSameEpoch && hasAcknowledged && !hasLaterChange
+	return isSameMember && isSameEpoch && hasAcknowledged && m.findCommittedMembership() != nil
 }
 
-// resumeIdentity makes a restarted member a voter again, if its log has everything that it acknowledged, and reports
+// findCommittedMembership returns the recorded membership, or a later one that the log proves to be committed. The commit
+// index is not recorded, and Raft may campaign only with a membership that lacks at most the last change of its log. The
+// result is nil if a later change is no longer in the log.
+func (m *member) findCommittedMembership() *replicationpb.Membership {
+	membership, appliedIndex := m.identity.previous.GetMembership(), m.GetAppliedPosition().Index
+	entry := m.readLastChange(math.MaxUint64)
+	if entry.GetIndex() > appliedIndex {
+		// A leader proposes a change only after the previous one has been committed.
+		entry = m.readLastChange(entry.GetIndex())
+	}
+	if entry.GetIndex() > membership.GetIndex() {
+		_, membership = decodeChangeEntry(entry)
+	}
+	if index := m.metaRecord.GetCommittedChange().GetPosition().GetIndex(); membership.GetIndex() < index && index <= appliedIndex {
+		return nil
+	}
+	return membership
+}
+
+// resumeIdentity gives a restarted member its last Raft ID, if its log has everything that it acknowledged, and reports
 // whether it did. A new ID would need a quorum of the other voters until it has replaced the old one.
 func (m *member) resumeIdentity() bool {
 	if !m.canResumeIdentity() {
@@ -116,7 +134,7 @@ func (m *member) resumeIdentity() bool {
 	m.identity.acknowledged = decodePosition(previous.GetAcknowledged())
 	m.applier.mutex.Lock()
 	defer m.applier.unlock()
-	m.enterEpoch(previous.GetMembership())
+	m.enterEpoch(m.findCommittedMembership())
 	return true
 }
 

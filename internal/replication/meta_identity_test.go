@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -201,15 +200,14 @@ func TestMetaResumesAfterKillsBesideARestartingMember(t *testing.T) {
 
 // A member that is restored together with its runtime directory resumes without entries that it has acknowledged.
 func TestMetaRepairsAVoterWithAnOutdatedIdentityRecord(t *testing.T) {
-	runScenario(t, 3, func(t *testing.T, c *cluster) {
+	runScenario(t, 3, func(_ *testing.T, c *cluster) {
 		c.stopMetaZone()
 		member := c.metas[2]
 		if member == c.findLeaderMachine(0) {
 			member = c.metas[3]
 		}
 		c.kill(member)
-		diskBackup, runtimeBackup := member.disk.copyAfterPowerLoss(c.random), vfs.NewMem()
-		require.NoError(t, vfs.CopyAcrossFS(member.runtimeFiles, "identity", runtimeBackup, "identity"))
+		diskBackup, runtimeBackup := member.disk.copyAfterPowerLoss(c.random), c.copyRuntimeFiles(member)
 		c.start(member)
 		time.Sleep(2 * time.Second)
 		c.writeValues(1, 3)
@@ -219,5 +217,36 @@ func TestMetaRepairsAVoterWithAnOutdatedIdentityRecord(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		c.writeValues(1, 3)
 		c.start(c.metas...)
+	})
+}
+
+func TestMetaResumesWithAMemberWhoseLastChangeIsNotCommitted(t *testing.T) {
+	runScenario(t, 3, func(_ *testing.T, c *cluster) {
+		c.stopMetaZone()
+		leader := c.findLeaderMachine(0)
+		followers := slices.DeleteFunc(slices.Clone(c.metas[2:]), func(member *machine) bool { return member == leader })
+		c.kill(followers...)
+		// The leader logs the admission of this member, without a quorum.
+		c.start(c.metas[0])
+		time.Sleep(3 * time.Second)
+		c.kill(leader)
+		c.start(leader, followers[0])
+		c.writeValues(1, 1)
+		c.start(c.metas...)
+	})
+}
+
+func TestMetaResumesAfterAllMembersAreKilledWhileItsVotersGrow(t *testing.T) {
+	runScenario(t, 3, func(_ *testing.T, c *cluster) {
+		for delay := time.Duration(0); delay < 300*time.Millisecond; delay += 5 * time.Millisecond {
+			c.stopMetaZone()
+			c.start(c.metas...)
+			time.Sleep(delay)
+			c.kill(c.metas...)
+			c.start(c.metas[:4]...)
+			c.writeValues(1, 1)
+			c.start(c.metas...)
+			time.Sleep(3 * time.Second)
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -120,13 +121,18 @@ func (m *member) findLastChange() *replicationpb.VoterChange {
 	if m.groupID != metaGroupID {
 		return nil
 	}
-	entry, err := m.log.ReadLastChange()
-	if err != nil {
-		panic(storageFailure{err})
-	}
-	committed := m.metaRecord.GetCommittedChange()
+	entry, committed := m.readLastChange(math.MaxUint64), m.metaRecord.GetCommittedChange()
 	if entry != nil && decodePosition(committed.GetPosition()).Less(getEntryPosition(entry)) {
 		return decodeVoterChange(entry)
 	}
 	return committed
+}
+
+// readLastChange returns the last configuration change in the log below endIndex, or nil.
+func (m *member) readLastChange(endIndex uint64) *raftpb.Entry {
+	entry, err := m.log.ReadLastChange(endIndex)
+	if err != nil {
+		panic(storageFailure{err})
+	}
+	return entry
 }

@@ -213,6 +213,8 @@ func (c *cluster) kill(machines ...*machine) {
 	for _, m := range machines {
 		if p := m.process.Swap(nil); p != nil {
 			p.cancel()
+			// The process keeps writing until it is closed, which a killed one cannot.
+			m.runtimeFiles = c.copyRuntimeFiles(m)
 			m.disk = m.disk.copyAfterPowerLoss(c.random)
 			crashed = append(crashed, p)
 		}
@@ -223,6 +225,14 @@ func (c *cluster) kill(machines ...*machine) {
 		}
 		p.goroutines.Wait()
 	}
+}
+
+func (c *cluster) copyRuntimeFiles(m *machine) *vfs.MemFS {
+	files := vfs.NewMem()
+	if m.metaID != 0 {
+		require.NoError(c.t, vfs.CopyAcrossFS(m.runtimeFiles, "identity", files, "identity"))
+	}
+	return files
 }
 
 // findLeader returns a random process that believes that it leads a group, or nil.

@@ -42,6 +42,8 @@ type syncDeferral struct {
 // heldAcknowledgments wait for a sync, and deferrable ones for a probe too.
 type heldAcknowledgments struct {
 	messages []*raftpb.Message
+	// last is the end of the log when the messages were sealed.
+	last Position
 	// changedBytes is logstore.Store.GetChangedBytes at the last message. Only assertions use it.
 	changedBytes                       uint64
 	deferredAppendCount, deferredBytes int
@@ -97,7 +99,7 @@ func (h *Host) sealAcknowledgments() {
 		if !m.held.isDue {
 			return false
 		}
-		m.recordAcknowledgment()
+		m.held.last = getLastPosition(m.log)
 		m.sealed, m.held = m.held, m.sealed
 		h.deferral.sealers = append(h.deferral.sealers, m)
 		return true
@@ -110,6 +112,7 @@ func (h *Host) releaseAcknowledgments() {
 		if invariant.Enabled {
 			m.assertSynced()
 		}
+		m.recordAcknowledgment()
 		for _, message := range m.sealed.messages {
 			m.sendMessage(message)
 		}

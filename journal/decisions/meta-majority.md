@@ -52,7 +52,7 @@ A resumed member differs from the old process only as if that had been paused an
 | Term, vote and membership | Recorded before the status is published, and so before any message or witness reply |
 | Acknowledged entries | The position is recorded before the acknowledgment. The log must hold it, and so every entry before it. |
 | Promises | A promise clears the record, and the log's promised epoch must equal the record's. |
-| Commit index | Lost. Raft needs it only to campaign with a recent membership, so a log with a later change does not resume. |
+| Commit index | Lost. Raft needs it only to campaign with a recent membership, so the member takes every change of its log but the last for committed. |
 | Acts of the new ID | It resumes only while it has not been admitted and has promised nothing, so it has done nothing. |
 
 The one new assumption is that nobody restores the runtime directory together with the data directory within one boot. A snapshot of a machine's memory does so, but it also restores the running process, which no design survives.

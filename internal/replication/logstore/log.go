@@ -199,12 +199,13 @@ func (l *Log) ReadBetween(afterTerm, afterIndex, lastTerm, lastIndex, maxBytes u
 	return l.readEntries(afterIndex+1, lastIndex+1, maxBytes)
 }
 
-// ReadLastChange returns the last configuration change among the entries, or nil.
-func (l *Log) ReadLastChange() (*raftpb.Entry, error) {
-	if len(l.changeIndexes) == 0 {
+// ReadLastChange returns the last configuration change among the entries below endIndex, or nil.
+func (l *Log) ReadLastChange(endIndex uint64) (*raftpb.Entry, error) {
+	count, _ := slices.BinarySearch(l.changeIndexes, endIndex)
+	if count == 0 {
 		return nil, nil
 	}
-	index := l.changeIndexes[len(l.changeIndexes)-1]
+	index := l.changeIndexes[count-1]
 	entries, err := l.Entries(index, index+1, math.MaxUint64)
 	if err != nil {
 		return nil, err
