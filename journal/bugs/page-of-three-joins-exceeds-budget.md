@@ -4,5 +4,5 @@
 - **Symptom:** A page over three narrow tables got 53200 at most budgets from 192 to 512 kB.
 - **Cause:** Each stage kept its share of the budget until the query ended, even if its plan had lost.
 - **Fix:** A stage that would otherwise fail takes what the others do not use. The page then passed at every budget from 192 kB to 1 MB.
-- **Test:** `TestStageThatWouldFailTakesTheUnusedShares` in `exec`.
+- **Test:** `TestStageThatWouldFailTakesTheUnusedShares` and `TestStoppedPlansGiveUpTheirMemory` in `exec`.
 - **Cost:** None.

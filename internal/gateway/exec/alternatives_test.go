@@ -86,3 +86,12 @@ func TestPlanThatExceedsTheBudgetGivesWay(t *testing.T) {
 	_, err := d.run(d.compile(steps, d.payload), Options{BudgetBytes: 256 << 10})
 	require.True(t, sqlerror.HasCode(err, pgerrcode.OutOfMemory), err)
 }
+
+func TestStoppedPlansGiveUpTheirMemory(t *testing.T) {
+	d := newDoubleRead(t, 5000, getSmallPayload)
+	sort := &plan.Sort{Keys: []plan.SortKey{{Column: plan.Column{Slot: d.payload.Slot, Type: d.payload.Type()}, Descending: true}}}
+	step := &plan.Alternatives{Branches: slices.Repeat([][]plan.Step{{d.scan, d.fetch, sort, newLimit(50)}}, 8)}
+	for budgetBytes := 64 << 10; budgetBytes <= 256<<10; budgetBytes *= 2 {
+		d.requireReferenceResult([]plan.Step{step}, Options{BudgetBytes: budgetBytes}, d.payload)
+	}
+}

@@ -175,7 +175,7 @@ func (b *binder) checkGrouping(result *boundSelect, node *pg.SelectStmt) error {
 	}
 	checker := groupChecker{binder: b, level: result.level, dependentSlots: new(logical.SlotSet)}
 	for _, key := range query.GroupKeys {
-		checker.keys = append(checker.keys, result.expandSlot(expr.NewColumn(key.Slot, "", key.Type)))
+		checker.keys = append(checker.keys, result.expandMergedColumns(result.expandSlot(expr.NewColumn(key.Slot, "", key.Type))))
 	}
 	var values []expr.Expr
 	for _, item := range result.targets {
@@ -194,6 +194,7 @@ func (b *binder) checkGrouping(result *boundSelect, node *pg.SelectStmt) error {
 
 func (c groupChecker) checkExpressions(values []expr.Expr) error {
 	for _, value := range values {
+		value = c.level.expandMergedColumns(value)
 		if slices.ContainsFunc(c.keys, func(key expr.Expr) bool { return expr.AreEqual(key, value) }) {
 			continue
 		}
@@ -213,10 +214,10 @@ func (c groupChecker) checkColumn(column *expr.Column, format string) error {
 	if hasKey(query.GroupKeys, slot) || slices.ContainsFunc(query.Aggregates, func(call plan.AggregateCall) bool { return call.Slot == slot }) {
 		return nil
 	}
+	if value := c.level.mergedValues[slot]; value != nil {
+		return c.checkExpressions([]expr.Expr{value})
+	}
 	if c.level.ownSlots.Has(slot) {
-		if c.hasGroupedSides(slot) {
-			return nil
-		}
 		if c.isFunctionallyDependent(slot) {
 			c.dependentSlots.Add(slot)
 			return nil
@@ -246,19 +247,12 @@ func (c groupChecker) checkColumn(column *expr.Column, format string) error {
 
 // isFunctionallyDependent reports whether slot is of a table in FROM whose primary key is grouped.
 func (c groupChecker) isFunctionallyDependent(slot int) bool {
-	table := c.origins[slot].table
-	return table != nil && slices.ContainsFunc(c.level.allSources, func(item *source) bool { return item.table == table }) &&
-		!slices.ContainsFunc(table.ListPrimaryKey(), func(key *expr.Column) bool { return !c.isInAllSets(key.Slot) })
+	key := c.findPrimaryKey(c.level, slot)
+	return len(key) > 0 && !slices.ContainsFunc(key, func(column *expr.Column) bool { return !c.isInAllSets(column.Slot) })
 }
 
 func (c groupChecker) isInAllSets(slot int) bool {
 	return hasKey(c.level.query.GroupKeys, slot) && !slices.ContainsFunc(c.level.groupingSets, func(set logical.SlotSet) bool { return !set.Has(slot) })
-}
-
-// hasGroupedSides reports whether slot is a USING column of a full join, and is determined by the groups of both its sides.
-func (c groupChecker) hasGroupedSides(slot int) bool {
-	sides, isMerged := c.mergedSlots[slot]
-	return isMerged && !slices.ContainsFunc(sides[:], func(side int) bool { return !c.isInAllSets(side) && !c.hasGroupedSides(side) })
 }
 
 // describeSlot returns the qualified name under which the level's FROM clause has slot.

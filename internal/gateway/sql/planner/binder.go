@@ -38,8 +38,6 @@ type binder struct {
 	output []int
 	// origins has the table column of each slot that holds one.
 	origins map[int]origin
-	// mergedSlots has the two sides of each USING column of a full join.
-	mergedSlots map[int][2]int
 	// viewSlots has the columns of views, whose origins a client must not take for their table.
 	viewSlots logical.SlotSet
 	// notNull has the slots that cannot be NULL, given the outer joins bound so far.

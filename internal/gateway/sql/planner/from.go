@@ -237,6 +237,7 @@ func mergeJoinColumns(node *pg.JoinExpr, inner *logical.Query, leftSources, righ
 		}
 	}
 	var merged []target
+	var sides [][]expr.Expr
 	for i, name := range names {
 		if slices.Contains(names[:i], name) {
 			return nil, newError(noLocation, pgerrcode.DuplicateColumn, `column name "%s" appears more than once in USING clause`, name)
@@ -261,9 +262,9 @@ func mergeJoinColumns(node *pg.JoinExpr, inner *logical.Query, leftSources, righ
 		if node.Jointype == pg.JoinType_JOIN_RIGHT || node.Jointype == pg.JoinType_JOIN_INNER && values[0] != leftValue && values[1] == rightValue {
 			values[0] = values[1]
 		}
-		merged = append(merged, target{name: name, value: values[0]})
+		merged, sides = append(merged, target{name: name, value: values[0]}), append(sides, []expr.Expr{leftValue, rightValue})
 	}
-	joined := &source{columns: slices.Concat(merged, left, right)}
+	joined := &source{columns: slices.Concat(merged, left, right), usingSides: sides}
 	for _, item := range listUnqualified(slices.Concat(leftSources, rightSources)) {
 		joined.systemRelationNames = append(joined.systemRelationNames, item.systemRelationNames...)
 	}

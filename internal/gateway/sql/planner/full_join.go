@@ -19,9 +19,11 @@ func (b *binder) bindFullJoin(s *scope, node *pg.JoinExpr) ([]*source, error) {
 	}
 	var branches []logical.Branch
 	var sources []*source
+	var branchLevel *level
 	for _, joinType := range []pg.JoinType{pg.JoinType_JOIN_LEFT, pg.JoinType_JOIN_RIGHT} {
 		branch, inner := logical.Branch{Query: &logical.Query{}}, *s
-		inner.level, inner.block = &level{query: branch.Query, derivedTables: derivedTables}, branch.Query
+		branchLevel = &level{query: branch.Query, derivedTables: derivedTables, keySyntax: keySyntax{hasGroupingSets: s.hasGroupingSets}}
+		inner.level, inner.block = branchLevel, branch.Query
 		b.queryCount += queriesPerFullJoin
 		var err error
 		sources, err = b.bindJoin(&inner, &pg.JoinExpr{
@@ -41,7 +43,11 @@ func (b *binder) bindFullJoin(s *scope, node *pg.JoinExpr) ([]*source, error) {
 		return nil, newUnsupportedError(noLocation, "FULL JOIN with a volatile function, a LIMIT or an ordered aggregate outside its subqueries in FROM")
 	}
 	unmatched.Relations[len(unmatched.Relations)-1].Join = plan.Anti
-	return b.uniteSources(s, sources, branches)
+	united, err := b.uniteSources(s, sources, branches)
+	if err != nil {
+		return nil, err
+	}
+	return united, b.recordFullJoinColumns(s.level, branchLevel, sources, united)
 }
 
 // queriesPerFullJoin is what each half counts toward maxQueryCount, since a chain of full joins doubles with each.
@@ -64,7 +70,6 @@ func (b *binder) uniteSources(s *scope, sources []*source, branches []logical.Br
 		return nil, err
 	}
 	s.block.Relations = append(s.block.Relations, &logical.Relation{Query: union})
-	b.recordMergedSlots(branches, columns)
 	var united []*source
 	for _, item := range sources {
 		result := &source{name: item.name, schemaName: item.schemaName, needsQualifier: item.needsQualifier, isNullable: true, isFullyJoined: true}
@@ -80,56 +85,22 @@ func (b *binder) uniteSources(s *scope, sources []*source, branches []logical.Br
 	return united, nil
 }
 
-// recordMergedSlots finds the columns that are one of the left side in the first branch, and one of the right side in the second.
-// The sides precede them.
-func (b *binder) recordMergedSlots(branches []logical.Branch, columns []*expr.Column) {
-	for i, column := range columns {
-		findSide := func(outputs []expr.Expr) int {
-			value := outputs[i]
-			// The sides may have different types.
-			for _, isColumn := value.(*expr.Column); !isColumn && len(value.Operands()) == 1; _, isColumn = value.(*expr.Column) {
-				value = value.Operands()[0]
-			}
-			return slices.IndexFunc(outputs[:i], func(other expr.Expr) bool { return expr.AreEqual(value, other) })
-		}
-		left, right := findSide(branches[0].Outputs), findSide(branches[1].Outputs)
-		if inner, isColumn := branches[0].Outputs[i].(*expr.Column); isColumn && left < 0 {
-			// A side may itself be a full join.
-			if sides, isMerged := b.mergedSlots[inner.Slot]; isMerged {
-				left, right = findSlot(branches[0].Outputs, sides[0]), findSlot(branches[0].Outputs, sides[1])
-			}
-		}
-		if left >= 0 && right >= 0 {
-			if b.mergedSlots == nil {
-				b.mergedSlots = map[int][2]int{}
-			}
-			b.mergedSlots[column.Slot] = [2]int{columns[left].Slot, columns[right].Slot}
-		}
-	}
-}
-
-func findSlot(values []expr.Expr, slot int) int {
-	return slices.IndexFunc(values, func(value expr.Expr) bool {
-		column, isColumn := value.(*expr.Column)
-		return isColumn && column.Slot == slot
-	})
-}
-
 // removeRepeatedOutputs makes a column the same slot with and without its qualifier. It returns the new index of each output of the
 // two branches, and the names of those that remain.
 func removeRepeatedOutputs(branches []logical.Branch, names []string) (indexes []int, keptNames []string) {
 	left, right := branches[0].Outputs, branches[1].Outputs
 	branches[0].Outputs, branches[1].Outputs = nil, nil
-	indexesBySlots := map[[2]int]int{}
+	indexesBySlots := map[[2]int][]int{}
 	for i, name := range names {
 		index := len(keptNames)
-		leftColumn, isLeftColumn := left[i].(*expr.Column)
-		if rightColumn, isColumn := right[i].(*expr.Column); isColumn && isLeftColumn {
-			slots := [2]int{leftColumn.Slot, rightColumn.Slot}
-			if earlier, isRepeated := indexesBySlots[slots]; isRepeated && branches[0].Outputs[earlier].Type() == leftColumn.Type() {
-				index = earlier
-			}
-			indexesBySlots[slots] = index
+		slots := [2]int{getFirstSlot(left[i]), getFirstSlot(right[i])}
+		candidates := indexesBySlots[slots]
+		if match := slices.IndexFunc(candidates, func(earlier int) bool {
+			return expr.AreEqual(branches[0].Outputs[earlier], left[i]) && expr.AreEqual(branches[1].Outputs[earlier], right[i])
+		}); match >= 0 {
+			index = candidates[match]
+		} else {
+			indexesBySlots[slots] = append(candidates, index)
 		}
 		if indexes = append(indexes, index); index == len(keptNames) {
 			keptNames = append(keptNames, name)
@@ -137,6 +108,14 @@ func removeRepeatedOutputs(branches []logical.Branch, names []string) (indexes [
 		}
 	}
 	return indexes, keptNames
+}
+
+// getFirstSlot returns the lowest slot that value reads, or -1.
+func getFirstSlot(value expr.Expr) int {
+	for slot := range logical.GetInputSlots(value).All() {
+		return slot
+	}
+	return -1
 }
 
 // bindFullJoinInput binds a subquery in FROM of a full join, whose halves must see the same rows.

@@ -182,7 +182,7 @@ func (e *groupingExpansion) copyKeys() error {
 		if err != nil {
 			return err
 		}
-		e.keys = append(e.keys, e.result.expandSlot(column))
+		e.keys = append(e.keys, e.result.expandMergedColumns(e.result.expandSlot(column)))
 		copied := e.defineReplacement(column, value)
 		e.copies, e.copyOfSlot[key.Slot] = append(e.copies, copied), copied.Slot
 	}
@@ -196,6 +196,7 @@ func (e *groupingExpansion) defineReplacement(original *expr.Column, value expr.
 }
 
 func (e *groupingExpansion) findKey(value expr.Expr) int {
+	value = e.result.expandMergedColumns(value)
 	return slices.IndexFunc(e.keys, func(key expr.Expr) bool { return expr.AreEqual(key, value) })
 }
 
@@ -275,7 +276,7 @@ func (e *groupingExpansion) replaceKeys() error {
 	result, query := e.result, e.result.query
 	var read logical.SlotSet
 	replaceInExpression := func(root expr.Expr) expr.Expr {
-		root = expr.Rewrite(root, func(node expr.Expr) expr.Expr {
+		root = expr.Rewrite(result.expandMergedColumns(root), func(node expr.Expr) expr.Expr {
 			// As in PostgreSQL, a constant is a key only where GROUP BY refers to it.
 			if index := e.findKey(node); index >= 0 && !isConstant(node) {
 				return e.copies[index]
@@ -329,6 +330,11 @@ func (e *groupingExpansion) replaceKeys() error {
 				continue
 			}
 			keyInputs := logical.GetInputSlots(e.keys...)
+			for slot, value := range result.mergedValues {
+				if logical.GetInputSlots(value).Intersects(logical.GetInputSlots(e.keys...)) {
+					keyInputs.Add(slot)
+				}
+			}
 			if relation.Query != nil && inputs.Intersects(keyInputs) {
 				relation.Query = e.copyOfSlot.RenameInputs(relation.Query, sharedCopies)
 				inputs, _ = relation.GetSlots()

@@ -46,6 +46,7 @@ type level struct {
 	groupingCalls []groupingCall
 	// derivedTables is set for the halves of a full join, which share it.
 	derivedTables map[*pg.SelectStmt]*reusableQuery
+	fullJoinColumns
 }
 
 // scope is what an expression can refer to. The with methods return changed copies.
@@ -94,6 +95,8 @@ type source struct {
 	isSystemRelation          bool
 	// systemRelationNames has the names, without aliases, of the relations of pg_catalog or information_schema that the item reads or joins.
 	systemRelationNames []string
+	// usingSides has the left and the right value of each of the leading columns that a join has merged.
+	usingSides [][]expr.Expr
 	// isWrittenRow marks the row that a statement writes to a table.
 	isWrittenRow bool
 	// outerJoin is the innermost inner side of an outer join that contains the item, or nil.

@@ -71,6 +71,15 @@ SELECT id, count(*) FROM full_orders o FULL JOIN full_refunds r USING (id) GROUP
 SELECT id, count(*) FROM full_orders o FULL JOIN full_refunds r USING (id) FULL JOIN full_orders p USING (id) GROUP BY o.id, r.id, p.id ORDER BY 1;
 SELECT DISTINCT upper(o.region) FROM full_orders o FULL JOIN full_refunds r USING (id) ORDER BY upper(region);
 SELECT o.region, amount, count(*) FROM full_orders o FULL JOIN full_refunds r USING (id) GROUP BY GROUPING SETS ((o.region), (region, amount)) ORDER BY 1, 2, 3;
+SELECT o.region, r.amount, count(*) FROM full_orders o FULL JOIN full_refunds r ON o.id = r.id GROUP BY o.id, r.id ORDER BY 1, 2;
+SELECT region, amount FROM full_orders o FULL JOIN full_refunds r USING (id) FULL JOIN (SELECT 9 AS id) p USING (id) GROUP BY o.id, ROLLUP (amount) ORDER BY 1, 2;
+SELECT amount FROM (full_orders o FULL JOIN full_refunds r USING (id)) j GROUP BY id;
+SELECT j.id, count(*) FROM full_orders o FULL JOIN full_refunds r USING (id) AS j GROUP BY id ORDER BY 1;
+SELECT coalesce(o.id, r.id), count(*) FROM full_orders o FULL JOIN full_refunds r USING (id) GROUP BY ROLLUP (id) ORDER BY 1;
+SELECT id, count(*) FROM full_orders o FULL JOIN full_refunds r USING (id) GROUP BY coalesce(o.id, r.id) ORDER BY 1;
+SELECT id, count(*) FROM full_orders o FULL JOIN (full_refunds r FULL JOIN full_orders p USING (id)) USING (id) GROUP BY CUBE (o.id, r.id, p.id) ORDER BY 1, 2;
+SELECT id, count(*) FROM full_orders o FULL JOIN (full_refunds r FULL JOIN full_orders p USING (id) CROSS JOIN (SELECT 1) one) j USING (id) GROUP BY CUBE (o.id, j.id) ORDER BY 1, 2;
+SELECT a, b, count(*) FROM (SELECT id AS a, id AS b FROM full_orders) o FULL JOIN full_refunds r ON a = r.id GROUP BY GROUPING SETS (a, b) ORDER BY 1, 2, 3;
 DROP TABLE full_orders, full_refunds;
 CREATE TABLE page_customers (id int PRIMARY KEY, name text);
 CREATE TABLE page_orders (id int PRIMARY KEY, customer_id int, total int);
