@@ -16,8 +16,6 @@ const (
 	// logDelay, since the whole record is written.
 	logDelay          = 100 * time.Millisecond
 	lockCountPerDelay = 1024
-	// decisionAllowance is added after a prepare, which its decision usually follows. The record would then cost a round for nothing.
-	decisionAllowance = 2 * logDelay
 	// targetCommandBytes is the size from which the remaining owners get another command.
 	targetCommandBytes = 1 << 20
 	// A transfer of the leadership waits for the log for up to transferLogTimeout. It is presumed to have failed after transferTimeout.
@@ -121,11 +119,7 @@ func (t *Table) markUnlogged(o *owner) {
 }
 
 func (o *owner) getLogDelay() time.Duration {
-	delay := logDelay * time.Duration(1+len(o.keys)/lockCountPerDelay)
-	if o.hasPrepared {
-		return delay + decisionAllowance
-	}
-	return delay
+	return logDelay * time.Duration(1+len(o.keys)/lockCountPerDelay)
 }
 
 func (t *Table) logOldLocks() {

@@ -46,9 +46,6 @@ func (t *Table) AdmitPrepare(request *storepb.PrepareRequest, packedWrites []byt
 		lostGrants.Inc()
 		return nil, &storepb.Outcome{Code: storepb.Code_CODE_LOCKS_LOST}, nil
 	}
-	if o := t.owners[id]; o != nil {
-		o.hasPrepared = true
-	}
 	admitted := &Admission{t, request.Transaction, request.Sequence, writes[:0]}
 	isLarge := len(writes) > intents.MaxSmallWrites
 	needsResolutions := isLarge

@@ -81,8 +81,6 @@ type owner struct {
 	// unloggedSince is the time of the first change that is not logged, or zero.
 	unloggedSince time.Time
 	isLogged      bool
-	// hasPrepared reports a prepare since the last grant.
-	hasPrepared bool
 }
 
 type grantRange struct{ term, first, last uint64 }
@@ -216,7 +214,6 @@ func (t *Table) issueGrant(o *owner) {
 		o.grants = append(o.grants, grantRange{term: t.term, first: t.grantCount})
 	}
 	o.grants[len(o.grants)-1].last = t.grantCount
-	o.hasPrepared = false
 	t.markUnlogged(o)
 }
 

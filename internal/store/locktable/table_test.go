@@ -264,6 +264,19 @@ func TestOnlyLoggedLocksOutlastACrash(t *testing.T) {
 	})
 }
 
+func TestPrepareDoesNotDelayTheLoggingOfLocks(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		grant := f.acquire(newRequest(1, 1, storepb.Put, 1, 2), codeOK).Grant
+		admission, _ := f.admit(1, 1, "value", &storepb.PrepareRequest{Grant: grant})
+		f.applyLog()
+		admission.End()
+		time.Sleep(2*logDelay + time.Millisecond)
+		f.applyLog()
+		f.changeLeader()
+		f.acquire(newRequest(2, 1, storepb.Put, 2), codeBlocked)
+	})
+}
+
 func TestTransferWaitsUntilAllLocksAreLogged(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		grant, proceeds := f.acquire(newRequest(1, 1, storepb.Put, 1), codeOK).Grant, false
