@@ -246,7 +246,7 @@ func (f *flush) newAcquireCall(request *writeRequest) *route.LeaderCall {
 		ChecksDeletions: f.kind == flushDeletionChecks, RowRead: f.rowRead, ReferencedKeys: request.referencedKeys,
 		Grant:            t.groups.beginAcquire(request.groupID, f.sequence),
 		WaitMilliseconds: uint32((request.maxWait + time.Millisecond - 1).Milliseconds()), StartTime: t.waiter.getStartTime(),
-		KeepsPosition: f.statement.LockTimeout == 0,
+		KeepsPosition: f.statement.LockTimeout == 0 || request.maxWait < f.statement.LockTimeout && !request.isLastWait,
 	})
 	call.QueueTime, call.WaitForSnapshot = request.maxWait, f.waitForSnapshot
 	return call

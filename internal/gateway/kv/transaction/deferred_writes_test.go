@@ -42,6 +42,7 @@ func TestDeferredWrites(t *testing.T) {
 	t.Run("TentativeSnapshotIsPinnedBeforeTheTransactionBegins", f.testTentativeSnapshotIsPinned)
 	t.Run("ShortResultOmitsNoFreeKey", f.testShortResult)
 	t.Run("CommitHasNoLockTimeout", f.testCommitHasNoLockTimeout)
+	t.Run("WaiterWithLockTimeoutKeepsItsPosition", f.testPositionWithLockTimeout)
 	t.Run("RestartReturnsTheKeysThatItHasLocked", f.testRestartReturnsLockedKeys)
 	t.Run("RestartReleasesTheKeysThatItDoesNotReturn", f.testRestartReleasesUnusedKeys)
 	t.Run("RepeatedRequestKeepsItsKeys", f.testRepeatedRequestKeepsKeys)
@@ -331,6 +332,45 @@ func (f writeFixture) testCommitHasNoLockTimeout(t *testing.T) {
 	writes.WriteUnlocked(storepb.Delete, entry, nil)
 	require.NoError(t, writes.EndStatement(t.Context()))
 	require.NoError(t, writes.Commit(t.Context()))
+}
+
+func (f writeFixture) testPositionWithLockTimeout(t *testing.T) {
+	proxy := kvtest.StartFaultProxy(t)
+	waiterClient := kvtest.OpenClient(t, f.cluster, proxy, kv.Config{})
+	lockKey := func(writes *kv.Transaction, key []byte, timeout time.Duration) error {
+		writes.BeginStatement(kv.Statement{LockTimeout: timeout})
+		writes.Lock(key, storepb.LockMode_LOCK_MODE_UPDATE)
+		return writes.EndStatement(t.Context())
+	}
+	isOvertaken := func() bool {
+		key, _ := f.createRows(t)
+		holder, later := f.client.BeginTransaction(kvtest.BeginReader(t, f.client)), f.client.BeginTransaction(kvtest.BeginReader(t, f.client))
+		waiter := waiterClient.BeginTransaction(kvtest.BeginReader(t, waiterClient))
+		require.NoError(t, lockKey(holder, key, 0))
+		var requestCount atomic.Int32
+		isRepeated, isReleased := make(chan struct{}), make(chan struct{})
+		proxy.Inject(func(_ string, method transport.Method) kvtest.Fault {
+			if method == storepb.MethodAcquire && requestCount.Add(1) == 3 {
+				close(isRepeated)
+				<-isReleased
+			}
+			return kvtest.Fault{}
+		})
+		var waiting sync.WaitGroup
+		waiting.Go(func() { assert.NoError(t, lockKey(waiter, key, time.Hour)) })
+		<-isRepeated
+		holder.Rollback()
+		err := lockKey(later, key, 100*time.Millisecond)
+		later.Rollback()
+		close(isReleased)
+		waiting.Wait()
+		waiter.Rollback()
+		return err == nil
+	}
+	// A leader keeps a position only for positionTimeout, which a slow attempt exceeds.
+	for attemptCount := 1; isOvertaken(); attemptCount++ {
+		require.Less(t, attemptCount, 20)
+	}
 }
 
 func (f writeFixture) testRestartReturnsLockedKeys(t *testing.T) {

@@ -181,7 +181,8 @@ func (f *flush) waitAtLeader(ctx context.Context, request *writeRequest) error {
 			request.maxWait = maxReportDelay
 		}
 		if timeout := f.statement.LockTimeout; timeout > 0 {
-			request.maxWait = min(request.maxWait, timeout-time.Since(t.waiter.keyTime))
+			remaining := timeout - time.Since(t.waiter.keyTime)
+			request.maxWait, request.isLastWait = min(request.maxWait, remaining), remaining <= request.maxWait
 		}
 		if request.maxWait <= 0 {
 			return errLockTimeout

@@ -30,6 +30,8 @@ type writeRequest struct {
 	// referencedKeys and maxWait belong to an unlogged request.
 	referencedKeys [][]byte
 	maxWait        time.Duration
+	// isLastWait reports that the statement's LockTimeout expires with maxWait.
+	isLastWait bool
 	// outcome is the last answer of the group.
 	outcome *storepb.Outcome
 	// waitCount is that of the flush when outcome arrived.
