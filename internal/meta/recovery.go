@@ -74,6 +74,10 @@ func (l *leader) beginRecovery(ctx context.Context, request *metapb.BeginRecover
 				if loss.IsAbandoned && len(found.Replicas) == 0 || !loss.IsAbandoned && found.Position != (directory{l.server}).GetRequiredPosition(group.Id) {
 					confirmed[index] = loss
 				}
+				// A late report or commit can raise the required position. The operator has accepted the loss of all that the survivor lacks.
+				if !loss.IsAbandoned && found.Position == (replication.Position{Term: loss.Survivor.Term, Index: loss.Survivor.Index}) {
+					loss.Required = group.GetRequiredPosition()
+				}
 			})
 		}
 	}
@@ -83,6 +87,10 @@ func (l *leader) beginRecovery(ctx context.Context, request *metapb.BeginRecover
 		return nil, err
 	}
 	for _, loss := range confirmed {
+		if group := l.machine.GetView().Topology.GetGroup(loss.Survivor.GroupId); !group.IsDropped && group.Epoch == topology.GetGroup(group.Id).Epoch &&
+			l.machine.GetRecovery().FindSurvivor(group.Id) == nil {
+			return nil, fmt.Errorf("group %d has changed since the report; run the command again", group.Id)
+		}
 		if loss.IsAbandoned && proto.Equal(l.machine.GetRecovery().FindSurvivor(loss.Survivor.GroupId), loss.Survivor) {
 			if err := l.assignLiveStores(ctx, loss.Survivor.GroupId); err != nil {
 				return nil, err

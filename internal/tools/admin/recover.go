@@ -72,10 +72,17 @@ func (c *Client) beginRecovery(ctx context.Context, plan *RecoveryPlan, output i
 	if err := callMeta(ctx, func(ctx context.Context) error { return c.meta.BeginRecovery(ctx, command) }); err != nil {
 		return err
 	}
-	for _, rewrite := range plan.Rewrites {
-		fmt.Fprintf(output, "Table %s has what is left of the rows of %s from before its rewrite. Insert those that are missing, and drop it.\n", rewrite.KeptTable.GetKey(), rewrite.TableName)
+	if len(plan.Rewrites) == 0 {
+		return nil
 	}
-	return nil
+	view, err := c.getView(ctx)
+	for index, rewrite := range plan.Rewrites {
+		// Meta creates no table if the missing stores have returned.
+		if err == nil && view.Catalog.GetTable(command.KeptTables[index].Id) != nil {
+			fmt.Fprintf(output, "Table %s has what is left of the rows of %s from before its rewrite. Insert those that are missing, and drop it.\n", rewrite.KeptTable.GetKey(), rewrite.TableName)
+		}
+	}
+	return err
 }
 
 // recoverMeta returns the plan for the groups. Stores that have restarted without meta answer only now.

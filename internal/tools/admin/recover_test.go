@@ -150,7 +150,10 @@ func TestRecoveryKeepsTheOldRowsOfRewrittenTables(t *testing.T) {
 			f.start(f.cluster.Stores...)
 			plan := f.waitForPlan(func(plan *admin.RecoveryPlan) bool { return len(plan.Groups) > 0 && len(plan.UnreachableGroupIDs) == 0 })
 			require.Len(t, plan.Rewrites, 2)
-			f.runRecovery(plan)
+			for _, loss := range plan.Groups {
+				loss.Required.Index-- // A late report of a lost store can raise the position after the plan.
+			}
+			assert.Contains(t, f.runRecovery(plan), "Insert those that are missing")
 
 			items, keyless := plan.Rewrites[0].KeptTable.Name, plan.Rewrites[1].KeptTable.Name
 			f.executeWithRetries("INSERT INTO items SELECT * FROM " + items + " ON CONFLICT DO NOTHING")
