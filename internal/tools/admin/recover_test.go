@@ -96,6 +96,8 @@ func TestRecoverContinuesFromALaggingStore(t *testing.T) {
 		return len(plan.Groups) == 3
 	}, testTimeout, 100*time.Millisecond)
 	assert.Contains(t, plan.Groups[0].TableNames, "items")
+	require.Len(t, plan.Rewrites, 1)
+	keptTableName := plan.Rewrites[0].KeptTable.Name
 	var report strings.Builder
 	plan.WriteText(&report)
 	assert.Regexp(t, "a later schema change rewrote(.|\n)*has no row in its ranges of .*rewritten", report.String())
@@ -108,6 +110,8 @@ func TestRecoverContinuesFromALaggingStore(t *testing.T) {
 	require.Equal(t, &admin.RecoveryPlan{IsUnfinished: true}, plan)
 	assert.Contains(t, f.runRecovery(plan), "ALTER TABLE public.parts VALIDATE CONSTRAINT parts_item_fkey;")
 	f.requireConsistent()
+	assert.Equal(t, 1, f.queryInteger("SELECT amount FROM "+keptTableName))
+	f.executeWithRetries("DROP TABLE IF EXISTS " + keptTableName)
 	f.requireIntact()
 	assert.Zero(t, f.queryInteger("SELECT count(*) FROM items WHERE owner = -1"))
 
