@@ -12,5 +12,5 @@
 - **Test:** `TestDeferredWrites/EndedHolderCausesNoLockOfALaterKey`, `RestartReturnsTheKeysThatItHasLocked` and `RestartReleasesTheKeysThatItDoesNotReturn` in `kv/transaction`.
 - **Cost:** A claim that skips one of its first rows makes a second call to the store, and the first examines the whole batch (not timed).
 - **A third holder:** With all clients and faults, 1 of 5,029 scans still skipped a job, beside a stalled connection. By the history's times, a request that was repeated
-  had released its locks, and lost the job to a later statement. Such a request now keeps its result (`RepeatedRequestKeepsItsKeys`).
-- **Limit:** A request that meets a move, or a repeated one beyond 16,384 locks, still releases its locks and asks for the same keys again.
+  had released its locks, and lost the job to a later statement. Such a request, and one that meets a move, now keeps its result (`RepeatedRequestKeepsItsKeys`).
+- **Limit:** Beyond 16,384 locks of a transaction, such a request still releases its locks and asks for the same keys again.

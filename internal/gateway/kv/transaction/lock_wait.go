@@ -64,7 +64,7 @@ type statementWaits struct {
 	hasMissedRows bool
 	// earlierClaims are those of the previous attempt, whose locks the statement still holds.
 	earlierClaims claimedKeys
-	// earlierSequence is the last one of the attempts that were undone with their locks kept, or that of a repeated LockAvailable request.
+	// earlierSequence is the last one of the attempts that were undone with their locks kept, or that of a LockAvailable request with unreported locks.
 	earlierSequence uint32
 	hasUnusedClaims bool
 }

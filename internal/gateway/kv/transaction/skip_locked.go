@@ -174,25 +174,25 @@ func (t *Transaction) tryLocks(ctx context.Context, search *lockSearch, keys [][
 	if err == nil {
 		err = f.sendRequests(ctx, requests)
 	}
-	// A repeated request may have locked more keys than it reports. Only those in memory can be released without the others.
-	isValid, areSkipsCurrent := f.isUnlogged || !f.hasUnansweredAttempt, true
-	for index := 0; index < len(requests) && err == nil; index++ {
-		request := requests[index]
-		var isCurrent bool
-		isCurrent, err = f.checkSkippedKeys(ctx, search, request)
-		// The first maxCount candidates belong to the result whichever others are skipped.
-		hasOvertaken := slices.ContainsFunc(request.outcome.LockedRanks, func(rank uint32) bool { return int(rank) >= maxCount })
-		isValid = isValid && !request.needsRerouting() && (isCurrent || !hasOvertaken)
-		areSkipsCurrent = areSkipsCurrent && isCurrent
-	}
 	if err != nil {
 		return err
+	}
+	// A repeated or misrouted request may have locked more keys than it reports. Only those in memory can be released without the others.
+	hasUnreportedLocks := f.hasUnansweredAttempt || slices.ContainsFunc(requests, (*writeRequest).needsRerouting)
+	isValid, areSkipsCurrent := f.isUnlogged || !hasUnreportedLocks, make([]bool, len(requests))
+	for index, request := range requests {
+		if areSkipsCurrent[index], err = f.checkSkippedKeys(ctx, search, request); err != nil {
+			return err
+		}
+		// The first maxCount candidates belong to the result whichever others are skipped.
+		hasOvertaken := slices.ContainsFunc(request.outcome.LockedRanks, func(rank uint32) bool { return int(rank) >= maxCount })
+		isValid = isValid && (areSkipsCurrent[index] || !hasOvertaken)
 	}
 	if !isValid {
 		clear(search.examinedTerms)
 		return t.release(ctx, f.sequence-1, f.sequence)
 	}
-	for _, request := range requests {
+	for index, request := range requests {
 		t.acquiredKeyCount.Add(int64(len(request.outcome.LockedRanks)))
 		for _, rank := range request.outcome.LockedRanks {
 			search.isLocked[string(candidates[rank])] = true
@@ -202,7 +202,7 @@ func (t *Transaction) tryLocks(ctx context.Context, search *lockSearch, keys [][
 				checked.writes[len(checked.writes)-1].groupID = request.groupID
 			}
 		}
-		if !areSkipsCurrent {
+		if !areSkipsCurrent[index] {
 			continue
 		}
 		if request.isBlocked() {
@@ -214,7 +214,7 @@ func (t *Transaction) tryLocks(ctx context.Context, search *lockSearch, keys [][
 			search.isLocked[string(candidates[rank])] = false
 		}
 	}
-	if f.hasUnansweredAttempt {
+	if hasUnreportedLocks {
 		// The end of the statement locks its keys again, and then releases all locks up to here.
 		t.checkedLocks, t.waiter.hasUnusedClaims, t.waiter.earlierSequence = writeBuffer{}, true, f.sequence
 	}
