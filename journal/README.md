@@ -147,6 +147,7 @@ Start with [the executor](decisions/executor.md), [snapshots](decisions/snapshot
 
 ## Measurements
 
+- [Where the time goes](measurements/where-the-time-goes.md)
 - [The baseline](measurements/baseline.md)
 - [Measuring and closing the gap to PostgreSQL](measurements/performance.md)
 - [One-machine figures from before segment files](measurements/released-figures.md)
