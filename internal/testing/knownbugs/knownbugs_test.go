@@ -1,8 +1,8 @@
 // Package knownbugs has an expected failure for each open bug of the README's known issues.
 //
 // Each script in testdata runs unchanged ordex processes, and describes the expected and the actual behavior at its top.
-// It exits with 1 if it shows its bug, with 0 if the promise holds, and with 2 if it cannot run. With --control it omits
-// the trigger. A fix replaces its script by a Go test.
+// It exits with 1 if it shows its bug, with 0 if the promise holds, with 2 if it cannot run, and with 3 if it is defective.
+// With --control it omits the trigger. A fix replaces its script by a Go test.
 package knownbugs
 
 import (
@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -28,8 +29,11 @@ const (
 	// stopTimeout lets an interrupted script stop its clusters and unmount its disks.
 	stopTimeout     = 30 * time.Second
 	bugExitCode     = 1
+	defectExitCode  = 3
 	timingDirectory = "timing_dependent"
 )
+
+var bugPattern = regexp.MustCompile("(?m)^BUG: ")
 
 func TestKnownBugsStillShow(t *testing.T) {
 	if !*runsKnownBugs {
@@ -52,6 +56,9 @@ func TestKnownBugsStillShow(t *testing.T) {
 			command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 			output, _ := command.CombinedOutput() // The exit code has the outcome.
 			exitCode := command.ProcessState.ExitCode()
+			// Python also exits with 1 after a syntax error or a failed import.
+			isDefective := exitCode == defectExitCode || exitCode == bugExitCode && !bugPattern.Match(output)
+			require.False(t, isDefective, "the script is defective; exit code %d:\n%s", exitCode, output)
 			if exitCode != bugExitCode && filepath.Base(filepath.Dir(path)) == timingDirectory {
 				t.Skipf("this run missed the trigger, or lacks a privilege; exit code %d:\n%s", exitCode, output)
 			}
