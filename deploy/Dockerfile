@@ -1,4 +1,5 @@
 # From the repository root: docker build -f deploy/Dockerfile -t ordex .
+# Run a meta member with -v /dev/shm:/dev/shm, so that its --runtime-dir outlasts the container.
 FROM golang:1.26-bookworm AS build
 WORKDIR /source
 COPY go.mod go.sum ./

@@ -166,3 +166,4 @@ Start with [the executor](decisions/executor.md), [snapshots](decisions/snapshot
 - [The scale model where a row cache helps less](measurements/scale-model.md)
 - [Where the CPU of a small write goes](measurements/small-write-profile.md)
 - [Version 4 on one idle machine](measurements/version-4.md)
+- [Meta's memory, and Raft logs after an erasure](measurements/meta-memory-and-erased-logs.md)
