@@ -70,6 +70,9 @@ func (f *function) newCall(operands ...Expr) Expr {
 }
 
 func (c *Call) Eval(ctx *Context, row []types.Datum) (types.Datum, error) {
+	if c.function.volatility == volatile {
+		ctx.VolatileCallCount++
+	}
 	if c.function.evaluate == nil {
 		values := make([]types.Datum, len(c.Arguments))
 		heldBytes, isNull, err := c.evalArguments(ctx, row, values)

@@ -41,6 +41,8 @@ type Context struct {
 	// Interrupter is asked every few milliseconds of work on values, also within one call. It may be nil.
 	Interrupter Interrupter
 	workCount   int
+	// VolatileCallCount counts the calls of volatile functions.
+	VolatileCallCount int
 	// isForIndex marks a context from NewIndexContext.
 	isForIndex bool
 	// HasStoredEntry lifts its limit on working memory, which earlier releases did not have.

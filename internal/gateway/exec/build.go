@@ -188,5 +188,8 @@ func (q *Query) buildAlternatives(s *stage) expansion {
 		result.branches = append(result.branches, branch{rows: rowBuffer{slots: s.outputSlots}})
 	}
 	result.branches[0].pipeline = q.buildPipeline(&result.inputRow, s.branches[0])
+	if s.step.(*plan.Alternatives).IsFallback {
+		return fallbackExpansion{result}
+	}
 	return result
 }

@@ -48,6 +48,9 @@ func (e *explainer) describeStep(step plan.Step) (title string, details []string
 		if step.Condition != nil {
 			return "Alternatives", []string{"Plan 1 If: " + step.Condition.String()}
 		}
+		if step.IsFallback {
+			return "Alternatives", []string{"Plan 2 If: plan 1 exceeds the memory budget"}
+		}
 		return "Alternatives", nil
 	case *plan.MergeUnion:
 		return "Merged Union: " + joinDescriptions(step.Keys, e.describeSortKey), nil

@@ -66,8 +66,10 @@ type Query struct {
 	// ctx is the context of the current call of Next.
 	ctx     context.Context
 	context *expr.Context
-	budget  budget
-	file    spill.File
+	// fallback stays zero unless the plan has one.
+	fallback fallbackState
+	budget   budget
+	file     spill.File
 	// partitionStores lists those that have rows.
 	partitionStores []*partitionStore
 	// row is the shared row of slots.

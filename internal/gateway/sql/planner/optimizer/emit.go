@@ -21,6 +21,8 @@ type emitter struct {
 	sharedQueries map[*logical.SharedQuery]*plan.SharedQuery
 	// indexSlots has the slots that are read before the fetch of their row, or as a key.
 	indexSlots logical.SlotSet
+	// hasSkipScan reports one outside the competing plans that are not preferred.
+	hasSkipScan bool
 	// err is the first error from planning a delayed subquery.
 	err error
 }

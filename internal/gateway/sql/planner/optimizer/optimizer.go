@@ -58,9 +58,11 @@ type optimizer struct {
 	// hasSeries reports that the length of a series can decide between lookups and a scan.
 	hasSeries bool
 	// valuesOfArray has the skip scans, by the slots of their arrays.
-	valuesOfArray  map[int]*columnValues
-	indexViews     map[indexViewKey]*indexView
-	indexViewBytes int
+	valuesOfArray map[int]*columnValues
+	// avoidsSkipScans is set while the fallback of a plan with one is searched.
+	avoidsSkipScans bool
+	indexViews      map[indexViewKey]*indexView
+	indexViewBytes  int
 	// reservationError is the failure of a step that cannot return it. It ends the search.
 	reservationError error
 }
@@ -114,6 +116,11 @@ func Optimize(query *logical.Query, slots *logical.Slots, output []int, options 
 	steps, err := emitter.emitStatement(best, output)
 	if err != nil {
 		return Result{}, err
+	}
+	if emitter.hasSkipScan {
+		if steps = emitter.addFallback(steps, output); o.reservationError != nil {
+			return Result{}, o.reservationError
+		}
 	}
 	hasChoice = hasChoice && emitter.readsManyRows() || o.hasSeries && len(o.tables) > 0
 	if !hasChoice {

@@ -41,7 +41,7 @@ func (g *joinGraph) findColumnValues(table *logical.Table, position int) *column
 		return values
 	}
 	valueCount := g.estimateDistinctCount(column.Slot)
-	if !hasStatistics(table) || g.usage.isSkipScan || findLeadingIndex(table.Indexes, position) < 0 || table.Columns[position].Type.IsArray ||
+	if !hasStatistics(table) || g.usage.isSkipScan || g.avoidsSkipScans || findLeadingIndex(table.Indexes, position) < 0 || table.Columns[position].Type.IsArray ||
 		valueCount > min(maxSkippedValueCount, estimateRowCount(table)/minRowsPerSkippedValue) {
 		return nil
 	}
@@ -113,6 +113,7 @@ func (p *pipeline) emitColumnValues(values *columnValues) {
 		return
 	}
 	p.root.valueArrays.Add(values.array.Slot)
+	p.hasSkipScan = p.hasSkipScan || !p.root.isCompetitor
 	next := p.newRootPipeline()
 	next.emitQuery(values.next)
 	inner := p.newRootPipeline()
@@ -122,4 +123,23 @@ func (p *pipeline) emitColumnValues(values *columnValues) {
 	collect, _ := expr.NewAggregate("array_agg", []expr.Expr{values.value}) // Every column type has an array type.
 	inner.add(&plan.Aggregate{Calls: []plan.AggregateCall{{Function: collect, Slot: values.array.Slot}}})
 	p.addInitial(&plan.Nested{Kind: plan.Single, Steps: inner.steps}, logical.GetInputSlots(values.array))
+}
+
+// addFallback pairs the steps of a statement with a plan that has no skip scan, if it finds one. A sample misses a long tail of
+// rare values, whose array and spans must fit the budget.
+func (e *emitter) addFallback(steps []plan.Step, output []int) []plan.Step {
+	clear(e.plans)
+	e.avoidsSkipScans = true
+	defer func() { e.avoidsSkipScans = false }()
+	best, err := e.planQuery(e.statement, usage{executionCount: 1})
+	if err != nil {
+		return steps
+	}
+	other := e.newEmitter()
+	other.estimates = e.estimates
+	fallback, err := other.emitStatement(best, output)
+	if err != nil {
+		return steps
+	}
+	return []plan.Step{&plan.Alternatives{Branches: [][]plan.Step{steps, fallback}, IsFallback: true}}
 }
