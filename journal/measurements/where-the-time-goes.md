@@ -12,7 +12,7 @@ go build -o ordex ./cmd/ordex && scripts/time-shop    # 4 minutes and 30 GB; nee
 ```
 
 Cells have three runs of 127bc163 in order, or their range. *Italic* figures are derived, and all others measured.
-No run had a wrong answer, a lost write, a crash or an error in a log.
+No completed run had a wrong answer, a lost write, a crash or an error in a log.
 
 ## The table
 
@@ -47,6 +47,7 @@ No run had a wrong answer, a lost write, a crash or an error in a log.
 - `fio` measured the disk before each run: it writes 1.8–2.1 GB/s and reads 2.1–2.6. It makes 113,000–119,000 random reads of 4 KiB a second, or 87,000–91,000
   from 100 threads without batches. A single one takes 65–68 µs.
 - The limits count only the disk, so they are lower bounds. The import's present CPU cost alone needs *40 s* of all cores. The export's 2 million device reads alone need *18 s*.
+- Three further imports of this size took 64.3 and 59.7 s, and 61.9 with f912c521.
 - `orders` had been sent after 17–21 s and `line_items` after 39–48 s. The last table was published as the command ended.
 - The slowest 1% of `peak` seem to be an effect of the import, which had just ended. Minutes later, beside the hot row, the same load had a p99 of 11 to 12 ms. The disk is the suspect:
   the mean fsync took 5 to 13 ms, and the stores' mean reply rose with it from run to run. Single slow requests were not traced.
@@ -76,6 +77,14 @@ On the same clusters, for 10 s each. A read is in time within 50 ms, or 100 for 
 | The same, with three stores paused in turn for 2.5 s | 163, 125, 163 | 80, 103, 87; 354, 412, 360 | Nothing failed, and a gateway took at most 350 MiB. |
 | 500 reads/s beside 500 writers of one row | All | 5.9, 5.8, 5.7; 12, 12, 11 | The row takes 257–281 updates a second, so a writer waits *1.8 s*. Its count was exact. |
 
+With `--overload-connections 9000 --seconds 15`, admission does refuse, but does not keep the goodput as it does [on few stores](../../docs/performance.md#overload). Each row is one run.
+
+| 300 stores | Offered reads/s | Answered | In time | Refused with 53000, in all | Dropped by the driver, or timed out |
+| --- | --: | --: | --: | --: | --: |
+| b57ef6c9 | 5,000 | 837 | **79** | 64,147 | 0 |
+| f912c521 | 5,000 | 1,212 | **0.3** | 20,529 | 36,318 |
+| b57ef6c9, with data that fits the caches | 50,000 | 17,055 | **0** | 83,716 | 412,056 |
+
 Other sizes had one run each.
 
 | Cluster | Options | Import, s | `newest` in `peak`, median and p99 in ms | Saturation, reads/s | Export, s |
@@ -88,7 +97,8 @@ Other sizes had one run each.
 
 - The stores of 256 MiB took at most 163 MiB during the import. On 30 stores, exports do little harm: 495 of 500 reads/s were in time.
 - With 400,000 ranges, a read at 500 a second took 102 device reads instead of 51, and the stores 15 cores instead of 6. The cause was not traced; a range had only 1,500 entries.
-- The host withheld 13 to 21% of the cores while the last two clusters served `peak`.
+- The host withheld 14 to 21% of the cores while the last two clusters served `peak`, so their figures are too low. With cached data, `newest` alone reached 19,155 reads/s
+  in that run, and 32,481 in a later one on a quiet host.
 - A first run of the main size, in which the host withheld up to 25%, took 79 s to import and 37 s to export, and saturated at 1,049 reads/s. Offered 2,000, it answered 649, none in time.
   A first run on 1,000 stores was cut off after 150 s, without figures; the complete one took 180 s.
 
@@ -108,6 +118,7 @@ So the import needs less work, and pages and the export need other coordination.
 About once a second, the script reads each server thread's `schedstat`, state and `wchan`, and the counters of the machine. The metrics are read before and after a phase.
 `perf` samples kernel stacks at 19 Hz, which divides the busy time of `/proc/stat`. A store has finished once it has done 99% of its disk I/O of that phase.
 The windows include the driver's start and warm-up, so rates of CPU and I/O are somewhat low. A store that awaits asynchronous reads counts as asleep.
+The pacing delay is that of the oldest request in each flush, so the mean request waits less.
 
 | Field | Values |
 | --- | --- |
