@@ -31,6 +31,8 @@ type Options struct {
 	// VariableNames has the qualified name of each parameter that is a PL/pgSQL variable. Unless it is nil, the rows go to such
 	// variables too, and keep the types that a client would receive as text.
 	VariableNames [][]string
+	// HasVariableCollationC has an element for each of VariableNames.
+	HasVariableCollationC []bool
 	// Literals, if set, are the literals of the query string Text, which has no parameters. The plan
 	// reads as parameters those whose values do not affect it.
 	Literals []parser.Literal

@@ -22,7 +22,11 @@ func (b *binder) bindVariable(s *scope, names []string, location int32) (expr.Ex
 		return nil, newError(location, pgerrcode.AmbiguousColumn, `column reference "%s" is ambiguous`, strings.Join(names, ".")).
 			WithDetail("It could refer to either a PL/pgSQL variable or a table column.")
 	}
-	return b.parameters.NewParameter(index), nil
+	parameter := b.parameters.NewParameter(index)
+	if b.options.HasVariableCollationC[index] {
+		b.collations[parameter] = implicitC
+	}
+	return parameter, nil
 }
 
 // BindSimpleExpression returns the only value of the SELECT in node. It returns nil if that needs a catalog or a session, or does not bind.

@@ -8,6 +8,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/sql/parser"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
@@ -99,31 +100,51 @@ func (c *compiler) compileDeclaration() (action, error) {
 		if err != nil {
 			return err
 		}
-		declared.dataType = example.dataType
+		declared.dataType, declared.hasCollationC = example.Type, example.HasCollationC
 		return c.assignValue(reference{variable: declared}, initial)
 	}, cmp.Or(err, c.expectWords(";"))
 }
 
-// compileType returns an expression that has the declared type.
-func (c *compiler) compileType() (evaluator, error) {
+// compileType returns a function that gives the declared type and its collation.
+func (c *compiler) compileType() (func() (planner.ResultColumn, error), error) {
 	text := c.readTextBefore("%", "collate", "not", ":=", "=", "default")
 	isCopied := c.acceptWord("%")
 	if isCopied && (!c.acceptWord("type") || c.isNextWord("[", "array")) || c.isNextWord("collate") {
 		return nil, sqlerror.NewUnsupported("a variable with %ROWTYPE, %TYPE[] or COLLATE")
 	}
 	if !isCopied {
-		return c.compileExpressionText("CAST(NULL AS " + text + ")")
+		evaluate, err := c.compileExpressionText("CAST(NULL AS " + text + ")")
+		return func() (planner.ResultColumn, error) {
+			example, err := evaluate()
+			return planner.ResultColumn{Type: example.dataType}, err
+		}, err
 	}
 	node, err := parser.ParseExpression(text)
 	names := syntaxtree.ListNames(node.GetColumnRef().GetFields())
 	if len(names) == 0 {
 		return nil, cmp.Or(err, c.newSyntaxError())
 	}
-	if _, isVariable := c.scope.findReference(names); isVariable || len(names) == 1 {
-		return c.compileExpressionText(text)
+	if source, isVariable := c.scope.findReference(names); isVariable {
+		return func() (planner.ResultColumn, error) {
+			scalar, err := source.getScalar()
+			if err != nil {
+				return planner.ResultColumn{}, err
+			}
+			return planner.ResultColumn{Type: scalar.dataType, HasCollationC: scalar.hasCollationC}, nil
+		}, nil
 	}
 	for i, name := range names {
 		names[i] = parser.QuoteName(name)
 	}
-	return c.compileExpressionText(text + " FROM " + strings.Join(names[:len(names)-1], ".") + " LIMIT 0")
+	if len(names) > 1 {
+		text += " FROM " + strings.Join(names[:len(names)-1], ".")
+	}
+	query, err := c.compileStaticCommand("SELECT " + text + " LIMIT 0")
+	return func() (planner.ResultColumn, error) {
+		result, err := query.run(discardRow)
+		if err != nil || len(result.Columns) != 1 {
+			return planner.ResultColumn{}, cmp.Or[error](err, sqlerror.Newf(pgerrcode.SyntaxError, "%%TYPE names %d columns", len(result.Columns)))
+		}
+		return result.Columns[0], nil
+	}, err
 }

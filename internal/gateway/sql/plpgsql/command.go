@@ -57,6 +57,7 @@ func (c *compiler) compileStaticCommand(text string) (*staticCommand, error) {
 		return true
 	})
 	command.ParameterTypes, command.Parameters = make([]types.Type, len(command.references)), make([]types.Datum, len(command.references))
+	command.HasVariableCollationC = make([]bool, len(command.references))
 	return command, err
 }
 
@@ -85,7 +86,7 @@ func (s *staticCommand) readVariables() error {
 		if err != nil {
 			return err
 		}
-		s.Parameters[i], s.ParameterTypes[i] = scalar.datum, scalar.dataType
+		s.Parameters[i], s.ParameterTypes[i], s.HasVariableCollationC[i] = scalar.datum, scalar.dataType, scalar.hasCollationC
 	}
 	return nil
 }
@@ -157,6 +158,7 @@ func (d dynamicCommand) run(visit RowVisitor) (_ Result, err error) {
 
 func (c *compiler) compileExecute() (action, error) {
 	command, err := c.compileDynamicCommand(";")
+	command.into.readsAllRows = true
 	return func() error {
 		_, err := c.runCommand(command.run, command.into)
 		return err
@@ -211,12 +213,14 @@ func (c *compiler) compileSQLStatement() (_ action, err error) {
 type intoClause struct {
 	targets                    []reference
 	isStrict, refusesSecondRow bool
+	// readsAllRows is set for EXECUTE, which runs its statement to the end.
+	readsAllRows bool
 }
 
 func (c *compiler) readIntoClause() (intoClause, error) {
 	isStrict := c.acceptWord("strict")
 	targets, err := c.readTargets()
-	return intoClause{targets, isStrict, isStrict}, err
+	return intoClause{targets: targets, isStrict: isStrict, refusesSecondRow: isStrict}, err
 }
 
 var errRowLimitReached = errors.New("INTO needs no more rows")
@@ -227,16 +231,15 @@ func (c *compiler) runCommand(run rowSource, into intoClause) (Result, error) {
 	var firstRow []types.Datum
 	visit := func(columns []planner.ResultColumn, row []types.Datum) error {
 		partial = Result{columns, partial.RowCount + 1}
-		if partial.RowCount > 1 {
-			return errRowLimitReached
+		if partial.RowCount == 1 {
+			for _, datum := range row {
+				firstRow = append(firstRow, datum.Clone())
+			}
 		}
-		for _, datum := range row {
-			firstRow = append(firstRow, datum.Clone())
+		if into.readsAllRows || into.refusesSecondRow && partial.RowCount == 1 {
+			return nil
 		}
-		if !into.refusesSecondRow {
-			return errRowLimitReached
-		}
-		return nil
+		return errRowLimitReached
 	}
 	if into.targets == nil {
 		visit = discardRow
@@ -254,7 +257,7 @@ func (c *compiler) runCommand(run rowSource, into intoClause) (Result, error) {
 		return result, sqlerror.New(pgerrcode.SyntaxError, "INTO used with a command that cannot return data")
 	case result.RowCount == 0 && into.isStrict:
 		return result, sqlerror.New(pgerrcode.NoDataFound, "query returned no rows")
-	case result.RowCount > 1:
+	case result.RowCount > 1 && into.refusesSecondRow:
 		return result, sqlerror.New(pgerrcode.TooManyRows, "query returned more than one row")
 	}
 	return result, c.assignRow(into.targets, result.Columns, firstRow)

@@ -32,17 +32,18 @@ func (c *compiler) compileExpression(terminators ...string) (evaluator, error) {
 // compileExpressionText compiles SELECT text. An expression that needs only variables is evaluated without a plan or a snapshot.
 func (c *compiler) compileExpressionText(text string) (evaluator, error) {
 	query, err := c.compileStaticCommand("SELECT " + text)
-	// simple was bound with boundTypes, unless that is nil.
+	// simple was bound with boundTypes and boundCollations, unless boundTypes is nil.
 	var simple expr.Expr
 	var boundTypes []types.Type
+	var boundCollations []bool
 	return func() (value, error) {
 		defer clear(query.Parameters)
 		if err := query.readVariables(); err != nil {
 			return nullValue, err
 		}
-		if boundTypes == nil || !slices.Equal(boundTypes, query.ParameterTypes) {
-			boundTypes = append([]types.Type{}, query.ParameterTypes...)
-			simple = planner.BindSimpleExpression(query.Node, planner.Options{ParameterTypes: boundTypes, VariableNames: query.VariableNames})
+		if boundTypes == nil || !slices.Equal(boundTypes, query.ParameterTypes) || !slices.Equal(boundCollations, query.HasVariableCollationC) {
+			boundTypes, boundCollations = append([]types.Type{}, query.ParameterTypes...), slices.Clone(query.HasVariableCollationC)
+			simple = planner.BindSimpleExpression(query.Node, planner.Options{ParameterTypes: boundTypes, VariableNames: query.VariableNames, HasVariableCollationC: boundCollations})
 		}
 		if simple == nil {
 			return c.readSingleValue(query)

@@ -38,10 +38,11 @@ type Host interface {
 type Statement struct {
 	Text string
 	// Node is the tree of a statement of the body, and nil for the text of an EXECUTE. VariableNames is then nil too.
-	Node           *pg.Node
-	VariableNames  [][]string
-	ParameterTypes []types.Type
-	Parameters     []types.Datum
+	Node                  *pg.Node
+	VariableNames         [][]string
+	HasVariableCollationC []bool
+	ParameterTypes        []types.Type
+	Parameters            []types.Datum
 	// IsInterleaved reports that other statements run between its rows.
 	IsInterleaved bool
 }

@@ -25,7 +25,7 @@ var nullValue = value{types.Null, types.Text}
 type variable struct {
 	name string
 	value
-	isConstant, isNotNull, isRecord bool
+	isConstant, isNotNull, isRecord, hasCollationC bool
 	// fields is nil until a record is assigned.
 	fields []variable
 	// readError is set while the value is a label that has been rolled back.
@@ -208,7 +208,7 @@ func (c *compiler) assignRow(targets []reference, columns []planner.ResultColumn
 		c.clearRecord(record)
 		record.fields, targets = make([]variable, len(columns)), make([]reference, len(columns))
 		for i, column := range columns {
-			record.fields[i] = variable{name: column.Name, value: value{types.Null, column.Type}}
+			record.fields[i] = variable{name: column.Name, value: value{types.Null, column.Type}, hasCollationC: column.HasCollationC}
 			targets[i].variable = &record.fields[i]
 		}
 	}

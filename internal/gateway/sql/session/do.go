@@ -102,7 +102,8 @@ func (h *doHost) RunInSavepoint(run func() error) (*sqlerror.Error, error) {
 func (h *doHost) RunStatement(statement plpgsql.Statement, visit plpgsql.RowVisitor) (result plpgsql.Result, err error) {
 	if parser.IsPlannable(statement.Node) {
 		prepared := h.queries[statement.Node]
-		if prepared == nil || !slices.Equal(prepared.declaredTypes, statement.ParameterTypes) {
+		if prepared == nil || !slices.Equal(prepared.declaredTypes, statement.ParameterTypes) ||
+			!slices.Equal(prepared.hasVariableCollationC, statement.HasVariableCollationC) {
 			prepared = &preparedStatement{text: statement.Text, isQuery: true, isWriting: statement.Node.GetSelectStmt() == nil, innerQuery: statement.Node}
 			h.queries[statement.Node] = prepared
 		}
@@ -142,6 +143,7 @@ func checkAllowedInDo(node *pg.Node) error {
 // runPrepared runs a statement in a portal that the client does not know. visit may be nil.
 func (h *doHost) runPrepared(prepared *preparedStatement, statement plpgsql.Statement, visit plpgsql.RowVisitor) (plpgsql.Result, error) {
 	prepared.declaredTypes, prepared.variableNames = slices.Clone(statement.ParameterTypes), statement.VariableNames
+	prepared.hasVariableCollationC = slices.Clone(statement.HasVariableCollationC)
 	p := &portal{prepared: prepared, parameterCount: len(statement.Parameters), doDepth: h.outer.doDepth + 1}
 	if p.doDepth > maxDoDepth {
 		return plpgsql.Result{}, sqlerror.Newf(pgerrcode.StatementTooComplex, "DO statements are nested more than %d levels deep", maxDoDepth)

@@ -46,8 +46,9 @@ type preparedStatement struct {
 	sizeBytes int
 
 	declaredTypes []types.Type
-	// variableNames is planner.Options.VariableNames for innerQuery.
-	variableNames [][]string
+	// variableNames and hasVariableCollationC are the planner.Options for innerQuery.
+	variableNames         [][]string
+	hasVariableCollationC []bool
 	// isDescribed reports that the client may rely on parameterTypes and columns. They were derived
 	// from the plan with describedPlanID, if that is not 0, and so were isWriting and isMutation.
 	isDescribed     bool
@@ -240,7 +241,7 @@ func (s *statementSet) getInnerPlan(p *preparedStatement, schema *catalog.Catalo
 	if !parser.IsPlannable(query) && query != p.utility {
 		return nil, newUnsupportedStatementError(query)
 	}
-	options := planner.Options{ParameterTypes: p.declaredTypes, VariableNames: p.variableNames, Memory: memory}
+	options := planner.Options{ParameterTypes: p.declaredTypes, VariableNames: p.variableNames, HasVariableCollationC: p.hasVariableCollationC, Memory: memory}
 	options.IsDumpedView = p.utility.GetCreateTableAsStmt().GetObjtype() == pg.ObjectType_OBJECT_MATVIEW && s.isInDumpMode()
 	plan, err := s.engine.plans.BuildPlan(schema, query, options)
 	p.innerPlan = weak.Make(plan)
