@@ -137,11 +137,12 @@ func (b *binder) addExistenceTest(s *scope, query *logical.Query, condition expr
 // comparison negated.
 type quantifiedBinder struct {
 	*binder
-	scope    *scope
-	node     *pg.SubLink
-	subquery reusableQuery
-	operator string
-	left     []expr.Expr
+	scope         *scope
+	node          *pg.SubLink
+	subquery      reusableQuery
+	operator      string
+	left          []expr.Expr
+	leftCollation collation
 }
 
 func (b *binder) bindQuantifiedSubquery(s *scope, node *pg.SubLink, isNegated, treatsNullAsFalse bool) (expr.Expr, error) {
@@ -158,6 +159,7 @@ func (b *binder) bindQuantifiedSubquery(s *scope, node *pg.SubLink, isNegated, t
 	if err != nil {
 		return nil, err
 	}
+	q.leftCollation = b.getCollation(q.left...)
 	for i, value := range q.left {
 		if len(value.Operands()) == 0 && !logical.IsVolatile(value) {
 			continue
@@ -195,7 +197,7 @@ func (q *quantifiedBinder) bindComparison() (query *logical.Query, right []expr.
 	if err := checkColumnCount(q.node, len(right), len(q.left)); err != nil {
 		return nil, nil, nil, err
 	}
-	comparison, err = q.newOperation(q.operator, q.left, right)
+	comparison, err = q.newComparison(right)
 	if err != nil {
 		return nil, nil, nil, err
 	}
@@ -204,6 +206,20 @@ func (q *quantifiedBinder) bindComparison() (query *logical.Query, right []expr.
 		comparison, err = expr.NewNot(comparison)
 	}
 	return result.query, right, comparison, err
+}
+
+// newComparison applies the operator under the collation of both sides. That of the subquery's column is implicit.
+func (q *quantifiedBinder) newComparison(right []expr.Expr) (expr.Expr, error) {
+	common := q.leftCollation
+	if q.getCollation(right...).isASCII() {
+		common |= implicitC
+	}
+	if len(right) == 1 && common.isASCII() {
+		if call, err := q.variant.NewASCIICall(q.operator, []expr.Expr{q.left[0], right[0]}); call != nil || err != nil {
+			return call, err
+		}
+	}
+	return q.newOperation(q.operator, q.left, right)
 }
 
 // addNullCase makes the result NULL if nothing matches and some comparison is NULL.
