@@ -172,7 +172,7 @@ func (r registry) addKeyListOperator(name string, result types.Type, evaluate ev
 
 // newJSONSubscript returns value[step], whose step is an integer or a text.
 func newJSONSubscript(value, step Expr) (Expr, error) {
-	if !canCastImplicitly(step.Type(), types.Int4) && !step.Type().IsText() {
+	if !CanCastImplicitly(step.Type(), types.Int4) && !step.Type().IsText() {
 		return nil, sqlerror.Newf(pgerrcode.DatatypeMismatch, "subscript of jsonb has type %s, not integer or text", step.Type())
 	}
 	return newPathExtraction("#>", types.JSONB, []Expr{value, step})

@@ -168,7 +168,8 @@ func castAll(operands []Expr, target types.Type, castContext CastContext) ([]Exp
 	return results, nil
 }
 
-func canCastImplicitly(source, target types.Type) bool {
+// CanCastImplicitly reports whether a value of source can be an argument of type target.
+func CanCastImplicitly(source, target types.Type) bool {
 	return source == types.Unknown || findCast(source.Base(), target.Base()).context == Implicit
 }
 
@@ -389,7 +390,7 @@ func newIntegerConversion(source, target types.Type) func(types.Datum) (types.Da
 
 // NewCondition converts the argument of clause, such as "WHERE", to boolean.
 func NewCondition(operand Expr, clause string) (Expr, error) {
-	if !canCastImplicitly(operand.Type(), types.Bool) {
+	if !CanCastImplicitly(operand.Type(), types.Bool) {
 		return nil, sqlerror.Newf(pgerrcode.DatatypeMismatch, "argument of %s must be type boolean, not type %s", clause, operand.Type().Base())
 	}
 	return NewCast(operand, types.Bool, Implicit)
@@ -419,8 +420,8 @@ func findCommonType(construct string, operands []Expr) (types.Type, error) {
 		switch next := operand.Type().Base(); {
 		case common == types.Unknown:
 			common = next
-		case canCastImplicitly(next, common) && !areTimeAndInterval(next, common):
-		case canCastImplicitly(common, next) && !areTimeAndInterval(next, common):
+		case CanCastImplicitly(next, common) && !areTimeAndInterval(next, common):
+		case CanCastImplicitly(common, next) && !areTimeAndInterval(next, common):
 			common = next
 		default:
 			code := pgerrcode.DatatypeMismatch

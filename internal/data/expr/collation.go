@@ -45,7 +45,7 @@ func capitalizeASCII(text string) string {
 // NewASCIICall returns a call of a function or binary operator under the collation "C", in which only
 // ASCII characters are letters. It returns nil if the collation does not affect the call.
 func (v Variant) NewASCIICall(name string, operands []Expr) (Expr, error) {
-	if slices.ContainsFunc(operands, func(operand Expr) bool { return !canCastImplicitly(operand.Type(), types.Text) }) {
+	if slices.ContainsFunc(operands, func(operand Expr) bool { return !CanCastImplicitly(operand.Type(), types.Text) }) {
 		return nil, nil
 	}
 	like, overloads := likeOperators[name], asciiOverloads[name]

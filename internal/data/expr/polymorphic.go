@@ -27,7 +27,7 @@ func (v Variant) newPolymorphicCall(name string, operands []Expr) (Expr, error) 
 		return newQuoteCall(name, operands[0])
 	case name == "concat":
 		return newConcat(name, append([]Expr{NewConstant(types.NewText(""), types.Text)}, operands...))
-	case name == "concat_ws" && len(operands) > 1 && canCastImplicitly(operands[0].Type(), types.Text):
+	case name == "concat_ws" && len(operands) > 1 && CanCastImplicitly(operands[0].Type(), types.Text):
 		if v == LegacyVariant {
 			return newConcat(name, operands)
 		}

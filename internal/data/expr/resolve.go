@@ -213,7 +213,7 @@ func selectOperators(overloads []*function, actual []types.Type) []*function {
 // "Type Conversion" of PostgreSQL's manual. More than one means that the call is ambiguous.
 func selectOverloads(overloads []*function, actual []types.Type) []*function {
 	candidates := slices.DeleteFunc(slices.Clone(overloads), func(overload *function) bool {
-		return !slices.EqualFunc(actual, overload.parameters, canCastImplicitly)
+		return !slices.EqualFunc(actual, overload.parameters, CanCastImplicitly)
 	})
 	// keepBest keeps the candidates with the most positions that satisfy isPreferred.
 	keepBest := func(isPreferred func(actual, parameter types.Type) bool) {
@@ -260,7 +260,7 @@ func selectByKnownType(candidates []*function, actual []types.Type) []*function 
 	}
 	known := cmp.Or(actual...)
 	accepting := slices.DeleteFunc(slices.Clone(candidates), func(candidate *function) bool {
-		return !slices.EqualFunc([]types.Type{known, known}, candidate.parameters, canCastImplicitly)
+		return !slices.EqualFunc([]types.Type{known, known}, candidate.parameters, CanCastImplicitly)
 	})
 	if len(accepting) == 1 {
 		return accepting

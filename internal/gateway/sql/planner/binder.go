@@ -67,7 +67,9 @@ type binder struct {
 	// assignedTypes is nil unless the binder is to find the types of the quoted literals that are its keys.
 	assignedTypes assignedTypes
 	// nodeTypes, unless it is nil, collects the type of each bound expression.
-	nodeTypes   map[*pg.Node]types.Type
+	nodeTypes map[*pg.Node]types.Type
+	// nodeCalls then collects the expressions that are calls.
+	nodeCalls   map[*pg.Node]*expr.Call
 	repetitions []repetition
 	qualifiers  qualifiers
 	// deferredColumns has the columns whose errors the arguments of windows have deferred.

@@ -36,6 +36,7 @@ func (b *binder) bindExpression(s *scope, node *pg.Node) (expr.Expr, error) {
 	}
 	if b.nodeTypes != nil {
 		b.nodeTypes[node] = result.Type().Base()
+		b.nodeCalls[node], _ = result.(*expr.Call)
 	}
 	result = s.preserveKeyForm(result)
 	derived, err := b.deriveCollation(node, result)

@@ -33,7 +33,8 @@ func ParseForTypeChange(ctx *expr.Context, definition catalog.Definition, table,
 	// An error ends the binding early, and a cast may avoid it. The caller reports one that remains.
 	for hasChanged := true; hasChanged && err == nil; {
 		current, _ := findTypes(root, next)
-		hasChanged = keepUnpaddedOperands(root, previous.nodeTypes, current.nodeTypes) || keepOperandTypes(root, previous.nodeTypes, current.nodeTypes)
+		hasChanged = keepUnpaddedOperands(root, previous.nodeTypes, current.nodeTypes) || keepOperandTypes(root, previous, current.nodeTypes) ||
+			keepArgumentTypes(root, previous, current) || keepRealLists(root, previous, current.nodeTypes)
 		if !hasChanged {
 			hasChanged, err = keepLiteralTypes(ctx, root, previous.assignedTypes, current.assignedTypes)
 		}
@@ -62,8 +63,9 @@ func keepUnpaddedOperands(root *pg.Node, oldTypes, newTypes map[*pg.Node]types.T
 }
 
 // keepOperandTypes writes out the implicit casts of the numbers in each operation that would get another type, as PostgreSQL does.
-// So amount / 100 does not become an integer division. It removes the operands that it has cast from oldTypes.
-func keepOperandTypes(root *pg.Node, oldTypes, newTypes map[*pg.Node]types.Type) (hasChanged bool) {
+// So amount / 100 does not become an integer division.
+func keepOperandTypes(root *pg.Node, previous *binder, newTypes map[*pg.Node]types.Type) (hasChanged bool) {
+	oldTypes := previous.nodeTypes
 	syntaxtree.Walk(root, func(node *pg.Node) bool {
 		resultType := oldTypes[node]
 		if newType, isBound := newTypes[node]; !isBound || !resultType.IsNumber() || newType == resultType {
@@ -83,14 +85,83 @@ func keepOperandTypes(root *pg.Node, oldTypes, newTypes map[*pg.Node]types.Type)
 		for _, operand := range operands {
 			// The operators take integers of different sizes without a cast.
 			if own, isKnown := oldTypes[operand]; isKnown && own != resultType && (own == types.Unknown || !resultType.IsInteger()) {
-				wrapInCast(operand, resultType.FormatCastName())
-				oldTypes[operand.GetTypeCast().Arg], hasChanged = own, true
-				delete(oldTypes, operand)
+				previous.writeCast(operand, resultType)
+				hasChanged = true
 			}
 		}
 		return true
 	})
 	return hasChanged
+}
+
+// keepArgumentTypes writes out the implicit casts in each call of a function that would get another overload, and in a call of a
+// function or an operator that would get none.
+func keepArgumentTypes(root *pg.Node, previous, current *binder) (hasChanged bool) {
+	isUnbound := func(node *pg.Node) bool { _, isBound := current.nodeTypes[node]; return !isBound }
+	syntaxtree.Walk(root, func(node *pg.Node) bool {
+		call, operands := previous.nodeCalls[node], node.GetFuncCall().GetArgs()
+		if operation := node.GetAExpr(); operation.GetKind() == pg.A_Expr_Kind_AEXPR_OP && isUnbound(node) {
+			operands = slices.DeleteFunc([]*pg.Node{operation.Lexpr, operation.Rexpr}, func(operand *pg.Node) bool { return operand == nil })
+		}
+		if call == nil || len(call.Arguments) != len(operands) || slices.ContainsFunc(operands, isUnbound) {
+			return true
+		}
+		if newCall := current.nodeCalls[node]; newCall != nil &&
+			slices.EqualFunc(call.Arguments, newCall.Arguments, func(a, b expr.Expr) bool { return a.Type().Base() == b.Type().Base() }) {
+			return true
+		}
+		descends := true
+		for i, operand := range operands {
+			own, isKnown := previous.nodeTypes[operand]
+			target := call.Arguments[i].Type().Base()
+			switch {
+			case !isKnown || own == target || own.Kind == types.KindBpchar || target.Element().Kind == types.KindEnum:
+			case !isUnbound(node) && (own == types.Unknown || target.IsText()):
+				// keepLiteralTypes and keepUnpaddedOperands decide.
+			case node.GetAExpr() != nil && own.IsInteger() && call.Type().IsInteger():
+				// The operators take integers of different sizes without a cast.
+			case expr.CanCastImplicitly(own, target):
+				previous.writeCast(operand, target)
+				hasChanged, descends = true, false
+			}
+		}
+		return descends
+	})
+	return hasChanged
+}
+
+// keepRealLists writes out the rounding of the constants after IN, if the value before it widens from real to double precision.
+func keepRealLists(root *pg.Node, previous *binder, newTypes map[*pg.Node]types.Type) (hasChanged bool) {
+	syntaxtree.Walk(root, func(node *pg.Node) bool {
+		list := node.GetAExpr()
+		if list.GetKind() != pg.A_Expr_Kind_AEXPR_IN || previous.nodeTypes[list.Lexpr] != types.Float4 || newTypes[list.Lexpr] != types.Float8 {
+			return true
+		}
+		constants := slices.DeleteFunc(slices.Clone(list.Rexpr.GetList().Items), func(item *pg.Node) bool {
+			return containsNode(func(part *pg.Node) bool { return part.GetColumnRef() != nil }, item)
+		})
+		// A single constant is compared as by =, and so is not rounded.
+		if len(constants) < 2 || slices.ContainsFunc(constants, func(item *pg.Node) bool { return previous.nodeTypes[item] == types.Float8 }) {
+			return true
+		}
+		for _, item := range constants {
+			if own, isKnown := previous.nodeTypes[item]; isKnown && own != types.Float4 {
+				previous.writeCast(item, types.Float4)
+				hasChanged = true
+			}
+		}
+		return true
+	})
+	return hasChanged
+}
+
+// writeCast wraps operand, which b has bound, in a cast to target. The cast has no entry in nodeTypes, and so is not cast again.
+func (b *binder) writeCast(operand *pg.Node, target types.Type) {
+	wrapInCast(operand, target.FormatCastName())
+	argument := operand.GetTypeCast().Arg
+	b.nodeTypes[argument], b.nodeCalls[argument] = b.nodeTypes[operand], b.nodeCalls[operand]
+	delete(b.nodeTypes, operand)
+	delete(b.nodeCalls, operand)
 }
 
 // keepLiteralTypes casts each quoted literal whose meaning would change to its old type.
@@ -129,7 +200,7 @@ func keepLiteralTypes(ctx *expr.Context, root *pg.Node, oldTypes, newTypes assig
 func findTypes(root *pg.Node, table *catalog.Table) (*binder, error) {
 	b, s := newTableBinder(table)
 	b.trackLiterals(root)
-	b.nodeTypes = map[*pg.Node]types.Type{}
+	b.nodeTypes, b.nodeCalls = map[*pg.Node]types.Type{}, map[*pg.Node]*expr.Call{}
 	_, err := b.bindExpression(s, root)
 	return b, err
 }

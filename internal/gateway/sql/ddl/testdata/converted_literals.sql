@@ -214,3 +214,27 @@ CREATE TABLE literals (value time CHECK (value > '08:00')); ALTER TABLE literals
 INSERT INTO literals VALUES ('07:00')
 INSERT INTO literals VALUES ('09:00')
 DROP TABLE literals
+
+-- The implicit casts in lists and calls stay.
+CREATE TABLE literals (rate real CHECK (rate IN (0.07, 0.19, '0.3') AND rate NOT IN (0.5, 1))); INSERT INTO literals VALUES (0.07), (0.19), (0.3)
+ALTER TABLE literals ALTER rate TYPE double precision
+INSERT INTO literals VALUES (0.07::real)
+INSERT INTO literals VALUES (0.07)
+DROP TABLE literals
+CREATE TABLE literals (score int CHECK (round(score) <> 3 AND ceil(round(score)) <> 5)); CREATE UNIQUE INDEX ON literals (round(score)); ALTER TABLE literals ALTER score TYPE numeric
+INSERT INTO literals VALUES (2.5), (4.5)
+INSERT INTO literals VALUES (1.5)
+DROP TABLE literals
+CREATE TABLE literals (code varchar(5) CHECK (length(code) < 3 AND upper(code) <> '7')); ALTER TABLE literals ALTER code TYPE int USING code::int
+INSERT INTO literals VALUES (12)
+INSERT INTO literals VALUES (123)
+DROP TABLE literals
+CREATE TABLE literals (amount smallint CHECK (amount + 1 > 0))
+ALTER TABLE literals ALTER amount TYPE text
+DROP TABLE literals
+CREATE TABLE literals (starts_at timestamp CHECK (starts_at + '1 hour' > '2020-01-01' AND '2 hours' + starts_at < '2020-01-03 01:00'))
+ALTER TABLE literals ALTER starts_at TYPE date
+INSERT INTO literals VALUES ('2020-01-01')
+INSERT INTO literals VALUES ('2019-12-31')
+INSERT INTO literals VALUES ('2020-01-03')
+DROP TABLE literals
