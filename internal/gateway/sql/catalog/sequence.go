@@ -70,6 +70,18 @@ func (s *Sequence) GetDeclaredBounds() (low, high int64) {
 	return *cmp.Or(s.Min, &low), *cmp.Or(s.Max, &high)
 }
 
+// ChangeSize gives the sequence another integer type. A bound that was the limit of the previous type follows it.
+func (s *Sequence) ChangeSize(sizeBytes int) {
+	previousLimit := s.GetTypeMaximum()
+	s.SizeBytes = sizeBytes
+	if s.Max != nil && *s.Max == previousLimit {
+		s.Max = new(s.GetTypeMaximum())
+	}
+	if s.Min != nil && *s.Min == -previousLimit-1 {
+		s.Min = new(-s.GetTypeMaximum() - 1)
+	}
+}
+
 // FormatOptions returns the options of CREATE SEQUENCE other than the type.
 func (s *Sequence) FormatOptions() string {
 	low, high := s.GetBounds()

@@ -109,7 +109,7 @@ func (t *Transaction) AddCounterChanges(change *metapb.CatalogChange) {
 
 func (s *statement) changeSequence(changed *catalog.Sequence, options []*pg.Node) (err error) {
 	validated := *changed
-	if err := cmp.Or(applySequenceOptions(&validated, options), checkSequence(&validated, validated.Start)); err != nil {
+	if err := cmp.Or(alterSequenceOptions(&validated, options), checkSequence(&validated, validated.Start)); err != nil {
 		return err
 	}
 	restart := syntaxtree.FindOption(options, "restart")
@@ -121,7 +121,7 @@ func (s *statement) changeSequence(changed *catalog.Sequence, options []*pg.Node
 		// The transaction's values then follow those of all other sessions, so a setval that is based on one sets nothing back.
 		err = sequence.DiscardReserved(s.ctx, s.manager.client, changed)
 	}
-	if err := cmp.Or(err, applySequenceOptions(changed, options)); err != nil {
+	if err := cmp.Or(err, alterSequenceOptions(changed, options)); err != nil {
 		return err
 	}
 	if hasValueOption(options) {
@@ -136,8 +136,27 @@ func (s *statement) changeSequence(changed *catalog.Sequence, options []*pg.Node
 	return cmp.Or(err, checkSequence(changed, changed.First))
 }
 
+// alterSequenceOptions is applySequenceOptions for an existing sequence, whose default bounds outlast a change of direction.
+func alterSequenceOptions(target *catalog.Sequence, options []*pg.Node) error {
+	if option := syntaxtree.FindOption(options, "increment"); option != nil {
+		if increment, err := parseIntegerOption(option); err == nil && (increment < 0) != (target.Increment < 0) {
+			low, high := target.GetDeclaredBounds()
+			target.Min, target.Max = &low, &high
+		}
+	}
+	return applySequenceOptions(target, options)
+}
+
 func applySequenceOptions(target *catalog.Sequence, options []*pg.Node) (err error) {
-	previous := *target
+	// The type comes first, since it changes only the bounds that no option sets.
+	if option := syntaxtree.FindOption(options, "as"); option != nil {
+		names := syntaxtree.ListNames(option.Arg.GetTypeName().Names)
+		valueType, _ := types.LookupName(names[len(names)-1], nil)
+		if !valueType.IsInteger() {
+			return sqlerror.New(pgerrcode.InvalidParameterValue, "sequence type must be smallint, integer, or bigint")
+		}
+		target.ChangeSize(int(valueType.Size()))
+	}
 	for _, element := range options {
 		switch option := element.GetDefElem(); option.Defname {
 		case "start":
@@ -150,22 +169,8 @@ func applySequenceOptions(target *catalog.Sequence, options []*pg.Node) (err err
 			target.Max, err = parseSequenceBound(option)
 		case "cycle":
 			target.Cycles = option.Arg.GetBoolean().GetBoolval()
-		case "as":
-			names := syntaxtree.ListNames(option.Arg.GetTypeName().Names)
-			valueType, _ := types.LookupName(names[len(names)-1], nil)
-			if !valueType.IsInteger() {
-				return sqlerror.New(pgerrcode.InvalidParameterValue, "sequence type must be smallint, integer, or bigint")
-			}
-			target.SizeBytes = int(valueType.Size())
-			// A bound that was the limit of the previous type follows the type. The same pointer means that no option has set it.
-			if limit := previous.GetTypeMaximum(); target.Max != nil && target.Max == previous.Max && *target.Max == limit {
-				target.Max = new(target.GetTypeMaximum())
-			}
-			if limit := previous.GetTypeMaximum(); target.Min != nil && target.Min == previous.Min && *target.Min == -limit-1 {
-				target.Min = new(-target.GetTypeMaximum() - 1)
-			}
-		case "cache", "restart", ownedByOption:
-			// Gateways size their reservations themselves, and the callers apply the other two.
+		case "as", "cache", "restart", ownedByOption:
+			// Gateways size their reservations themselves, and the callers apply the last two.
 		default:
 			err = sqlerror.NewUnsupported("the sequence option " + option.Defname)
 		}
