@@ -48,7 +48,7 @@ func newQuoteCall(name string, operand Expr) (Expr, error) {
 // NewFormatCall returns a call of format. quoteName implements %I, which needs the parser's keywords.
 func NewFormatCall(operands []Expr, quoteName func(string) string) (_ Expr, err error) {
 	const name = "format"
-	if len(operands) == 0 || !canCastImplicitly(operands[0].Type(), types.Text) {
+	if len(operands) == 0 || !CanCastImplicitly(operands[0].Type(), types.Text) {
 		return nil, newUndefinedFunctionError(name, operands)
 	}
 	operands = slices.Clone(operands)
@@ -83,6 +83,10 @@ func (f textFormatter) formatValues(ctx *Context, values []types.Datum) (types.D
 		result.WriteString(literal)
 		if !hasSpecifier {
 			return types.NewText(result.String()), ctx.reserveValue(int64(result.Len()))
+		}
+		const unitsPerSpecifier = 64
+		if err := ctx.countWork(unitsPerSpecifier); err != nil {
+			return types.Null, err
 		}
 		if strings.HasPrefix(rest, "%") {
 			result.WriteByte('%')

@@ -44,6 +44,7 @@ func TestLongEvaluationIsInterrupted(t *testing.T) {
 		"ANY":            mustBuild(NewQuantified("=", false, document, documents)),
 		"array_position": mustBuild(NewFunction("array_position", []Expr{documents, document})),
 		"array_remove":   mustBuild(NewFunction("array_remove", []Expr{documents, document})),
+		"format":         mustBuild(NewFormatCall([]Expr{newTextLiteral(strings.Repeat("%1$s", 100_000)), newTextLiteral("")}, nil)),
 		"numeric":        mustBuild(NewOperator("-", mustBuild(NewOperator("*", root, root)), number)),
 	} {
 		_, err := node.Eval(&Context{Interrupter: &countingInterrupter{remainingCount: 2}}, nil)

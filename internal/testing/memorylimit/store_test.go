@@ -94,11 +94,18 @@ func TestStoreStaysWithinItsLimitWithFullCacheAndBulkUpdate(t *testing.T) {
 
 func assertStoresStayedWithin(t *testing.T, c *cluster.Cluster, limitBytes uint64) {
 	for _, store := range c.Stores {
-		process, err := procfs.NewProc(store.GetPID())
-		require.NoError(t, err)
-		status, err := process.NewStatus()
-		require.NoError(t, err)
-		t.Logf("%s had a peak resident size of %d MiB", store.Name, status.VmHWM>>20)
-		assert.Less(t, status.VmHWM, limitBytes)
+		peakBytes := readPeakResidentBytes(t, store)
+		t.Logf("%s had a peak resident size of %d MiB", store.Name, peakBytes>>20)
+		assert.Less(t, peakBytes, limitBytes)
 	}
+}
+
+func readPeakResidentBytes(t *testing.T, server *cluster.Process) uint64 {
+	process, err := procfs.NewProc(server.GetPID())
+	if !assert.NoError(t, err) {
+		return 0
+	}
+	status, err := process.NewStatus()
+	assert.NoError(t, err)
+	return status.VmHWM
 }

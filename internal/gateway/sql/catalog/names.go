@@ -124,8 +124,8 @@ func (c *Catalog) QualifyHiddenName(text string) string {
 // SplitQualifiedName returns the parts of a name as SQL spells it. schema may be empty.
 func SplitQualifiedName(text string) (schema, name string, err error) {
 	const maxPartCount = 3
-	parts, err := SplitIdentifiers(text, '.')
-	if len(parts) == 0 || len(parts) > maxPartCount {
+	parts, err := splitIdentifiers(text, '.', maxPartCount)
+	if len(parts) == 0 {
 		return "", "", cmp.Or(err, errInvalidName)
 	}
 	parts = append(make([]string, maxPartCount-len(parts)), parts...)
@@ -237,13 +237,22 @@ func (c *Catalog) filterSearchPath(schemas []string, userName string) (path []st
 
 // SplitIdentifiers splits text at each separator outside double quotes, and unquotes or lower-cases the parts.
 func SplitIdentifiers(text string, separator rune) (names []string, err error) {
+	// The longest list of publications, of 1 MiB, has this many names.
+	const maxNameCount = 1 << 19
+	return splitIdentifiers(text, separator, maxNameCount)
+}
+
+// splitIdentifiers stops after maxCount names, since their list can be many times larger than text.
+func splitIdentifiers(text string, separator rune, maxCount int) (names []string, err error) {
 	isQuoted := false
-	parts := strings.FieldsFunc(text, func(character rune) bool {
+	parts := strings.FieldsFuncSeq(text, func(character rune) bool {
 		isQuoted = isQuoted != (character == '"')
 		return character == separator && !isQuoted
 	})
-	for _, part := range parts {
+	for part := range parts {
 		switch part = strings.TrimSpace(part); {
+		case part != "" && len(names) == maxCount:
+			return nil, errInvalidName
 		case len(part) >= 2 && part[0] == '"' && part[len(part)-1] == '"':
 			names = append(names, strings.ReplaceAll(part[1:len(part)-1], `""`, `"`))
 		case strings.ContainsAny(part, `" `):

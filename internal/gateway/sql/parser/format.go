@@ -181,8 +181,10 @@ func ParseQuery(text string) (*pg.Node, error) {
 
 // QuoteName returns name as an SQL identifier, in double quotes only if it needs them.
 func QuoteName(name string) string {
-	if scan, err := pg.Scan(name); err == nil && len(scan.Tokens) == 1 && strings.Trim(name, "abcdefghijklmnopqrstuvwxyz_0123456789") == "" {
-		if token := scan.Tokens[0]; token.Token == pg.Token_IDENT || token.KeywordKind == pg.KeywordKind_UNRESERVED_KEYWORD {
+	// Only a single word is scanned, since the tokens of a text take 100 times its size.
+	if strings.Trim(name, "abcdefghijklmnopqrstuvwxyz_0123456789") == "" {
+		if scan, err := pg.Scan(name); err == nil && len(scan.Tokens) == 1 &&
+			(scan.Tokens[0].Token == pg.Token_IDENT || scan.Tokens[0].KeywordKind == pg.KeywordKind_UNRESERVED_KEYWORD) {
 			return name
 		}
 	}

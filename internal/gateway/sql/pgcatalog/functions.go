@@ -108,7 +108,7 @@ func (o *Objects) NewCall(name string, arguments []expr.Expr) (expr.Expr, error)
 	}
 	parameters := f.parameters[:min(max(len(arguments), 1), len(f.parameters))]
 	evaluate := func(values []types.Datum) (types.Datum, error) {
-		if values[0].IsNull() {
+		if len(values) > 0 && values[0].IsNull() {
 			return types.Null, nil
 		}
 		return f.evaluate(o, append(values, types.Null)), nil

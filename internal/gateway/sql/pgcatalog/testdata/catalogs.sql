@@ -34,3 +34,6 @@ SELECT t.relname, i.relname FROM pg_class t LEFT JOIN pg_index ON indrelid = t.o
 SELECT pg_size_pretty(10239::int8), pg_size_pretty(10240::int8), pg_size_pretty(123456789012::int8), 'int4'::regtype
 SELECT format_type(23, 8), format_type(16, 8), format_type(1007, 8)
 SELECT to_regclass()
+
+-- Functions without arguments.
+SELECT pg_last_wal_receive_lsn(), getdatabaseencoding()::text
