@@ -81,7 +81,8 @@ func (t *Table) isRepeatedKey(index *Index) bool {
 	indexes := t.ListVisibleIndexes()
 	return index.IsConstraint && slices.ContainsFunc(indexes[:slices.Index(indexes, index)], func(earlier *Index) bool {
 		return earlier.IsConstraint && earlier.HasEqualNulls == index.HasEqualNulls &&
-			slices.Equal(earlier.ListKeyPositions(), index.ListKeyPositions()) && slices.Equal(earlier.IncludeColumns, index.IncludeColumns)
+			slices.Equal(earlier.ListKeyPositions(), index.ListKeyPositions()) &&
+			slices.Equal(earlier.ListDeclaredIncludeColumns(), index.IncludeColumns)
 	})
 }
 
@@ -201,7 +202,7 @@ func (t *Table) formatIndexColumns(index *Index) string {
 		}
 		keys = append(keys, key)
 	}
-	for _, position := range index.IncludeColumns {
+	for _, position := range index.ListDeclaredIncludeColumns() {
 		included = append(included, QuoteName(t.Columns[position].Name))
 	}
 	text := "(" + strings.Join(keys, ", ") + ")"

@@ -85,7 +85,7 @@ func (t *Table) hasValidIndexes() bool {
 	isMissingKey := func(key KeyColumn) bool { return key.Expression == nil && isMissing(key.Position) }
 	return len(t.Indexes) > 0 && !slices.ContainsFunc(t.Indexes, func(index *Index) bool {
 		return index == nil || len(index.KeyColumns) == 0 || index.BucketCount < 0 || index.BucketCount > encoding.MaxBucketCount ||
-			slices.ContainsFunc(index.KeyColumns, isMissingKey) || slices.ContainsFunc(index.IncludeColumns, isMissing)
+			slices.ContainsFunc(index.KeyColumns, isMissingKey) || slices.ContainsFunc(index.ListDeclaredIncludeColumns(), isMissing)
 	})
 }
 

@@ -160,6 +160,8 @@ type Index struct {
 	KeyColumns   []KeyColumn `json:"key_columns"`
 	// IncludeColumns lists the positions of the INCLUDE columns.
 	IncludeColumns []int `json:"include_columns,omitempty"`
+	// PrimaryIncludeColumns replaces IncludeColumns in a primary index. That has every column, so only the definition shows these.
+	PrimaryIncludeColumns []int `json:"primary_include_columns,omitempty"`
 	// Predicate selects the rows of a partial index, and is nil for any other.
 	Predicate *IndexExpression `json:"predicate,omitempty"`
 	// BucketCount is the number of hash buckets of the first key column, or 0.
@@ -173,6 +175,11 @@ type Index struct {
 	IsReplicaIdentity bool `json:"replica_identity,omitempty"`
 	// Layout is derived from the other fields when the descriptor is decoded.
 	Layout *encoding.IndexLayout `json:"-"`
+}
+
+// ListDeclaredIncludeColumns returns the positions of the columns after INCLUDE in the definition of i.
+func (i *Index) ListDeclaredIncludeColumns() []int {
+	return slices.Concat(i.IncludeColumns, i.PrimaryIncludeColumns)
 }
 
 // GetConstraintComment returns the comment of the constraint that declared i.

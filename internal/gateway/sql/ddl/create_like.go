@@ -72,6 +72,9 @@ func (s *statement) addLikeColumns(table *catalog.Table, node *pg.TableLikeClaus
 	for _, element := range definition.GetIndexParams() {
 		key.keyNames = append(key.keyNames, element.GetIndexElem().Name)
 	}
+	for _, element := range definition.GetIndexIncludingParams() {
+		key.Including = append(key.Including, pg.MakeStrNode(element.GetIndexElem().Name))
+	}
 	return []tableConstraint{key}, err
 }
 

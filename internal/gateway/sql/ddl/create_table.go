@@ -207,7 +207,7 @@ func (s *statement) addPrimaryKey(table *catalog.Table, constraints []tableConst
 	if err != nil {
 		return err
 	}
-	index.IncludeColumns = nil // The primary index holds every column.
+	index.PrimaryIncludeColumns, index.IncludeColumns = index.IncludeColumns, nil
 	for _, position := range index.ListKeyPositions() {
 		table.Columns[position].NotNull = true
 	}

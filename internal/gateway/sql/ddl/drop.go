@@ -112,6 +112,8 @@ func (s *statement) dropColumn(table *catalog.Table, name string, isOptional boo
 	}
 	table.Checks = slices.DeleteFunc(table.Checks, func(check catalog.Check) bool { return slices.Contains(check.Expression.ListColumns(), position) })
 	table.ForeignKeys = slices.DeleteFunc(table.ForeignKeys, func(key catalog.ForeignKey) bool { return slices.Contains(key.Columns, position) })
+	primary := table.GetPrimaryIndex()
+	primary.PrimaryIncludeColumns = slices.DeleteFunc(slices.Clone(primary.PrimaryIncludeColumns), func(included int) bool { return included == position })
 	*column = catalog.Column{Name: name, Type: column.Type.GetPhysicalType(), Hidden: true, IsDropped: true}
 	table.Indexes = slices.DeleteFunc(table.Indexes, func(index *catalog.Index) bool { return hasDroppedColumn(table, index) })
 	return nil

@@ -82,7 +82,7 @@ func (o object) listPositions() []int {
 	if o.index == nil {
 		return o.table.ListVisibleColumns()
 	}
-	return slices.Concat(o.index.ListKeyPositions(), o.index.IncludeColumns)
+	return slices.Concat(o.index.ListKeyPositions(), o.index.ListDeclaredIncludeColumns())
 }
 
 // listColumnNumbers converts table positions to attribute numbers. That of an expression is 0.
