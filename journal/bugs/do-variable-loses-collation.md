@@ -4,5 +4,5 @@
 - **Symptom:** `lower` of a record's field or of a `%TYPE` variable converted `É`, although the column has `COLLATE "C"`.
 - **Cause:** A variable had a type but no collation.
 - **Fix:** Fields and `%TYPE` take the collation of their source, and the binder gives it to their parameters. The arguments of `EXECUTE` have none, as in PostgreSQL.
-- **Test:** `sql/session/testdata/do_blocks.sql`.
+- **Test:** `differential/testdata/collation.sql`.
 - **Cost:** None.

@@ -35,3 +35,9 @@ SELECT 'é' ILIKE ANY (SELECT ascii FROM patterns), 'é' ~* ALL (SELECT ascii FR
 SELECT 'é' COLLATE "C" ILIKE ANY (SELECT plain FROM patterns), 'é' COLLATE "default" ILIKE ANY (SELECT ascii FROM patterns);
 SELECT ascii || '' NOT ILIKE ALL (SELECT 'é'), plain ~* ANY (SELECT 'é' COLLATE "C") FROM patterns WHERE ascii !~* ANY (SELECT 'é');
 DROP TABLE patterns;
+CREATE TABLE do_logins (ascii text COLLATE "C", plain text);
+INSERT INTO do_logins VALUES ('ÉVA', 'ÉVA');
+CREATE TABLE do_lowered (id int, value text);
+DO $$ DECLARE member record; copied do_logins.ascii%TYPE := 'ÉVA'; second copied%TYPE := 'ÉVA'; plain_copy text; source text; BEGIN SELECT ascii INTO plain_copy FROM do_logins; INSERT INTO do_lowered VALUES (1, lower(copied)), (2, lower(second)), (3, lower(plain_copy)), (4, lower(copied COLLATE "default")); EXECUTE 'INSERT INTO do_lowered VALUES (5, lower($1))' USING copied; FOR member IN SELECT * FROM do_logins LOOP plain_copy := lower(member.ascii) || lower(member.plain) || (member.ascii ILIKE 'éva'); INSERT INTO do_lowered VALUES (6, lower(member.ascii)), (7, lower(member.plain)), (8, plain_copy); END LOOP; END $$;
+SELECT * FROM do_lowered ORDER BY id;
+DROP TABLE do_logins, do_lowered;

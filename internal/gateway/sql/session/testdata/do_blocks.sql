@@ -122,20 +122,6 @@ RESET ROLE; DROP OWNED BY do_reader; DROP ROLE do_reader
 SELECT line FROM do_log ORDER BY id
 SELECT * FROM do_orders ORDER BY id
 
--- Fields and %TYPE have the collation of their column.
-CREATE TABLE do_logins (ascii text COLLATE "C", plain text); INSERT INTO do_logins VALUES ('ÉVA', 'ÉVA'); CREATE TABLE do_lowered (id int, value text)
-DO $$ DECLARE member record; copied do_logins.ascii%TYPE := 'ÉVA'; second copied%TYPE := 'ÉVA'; plain_copy text; source text; BEGIN
-	SELECT ascii INTO plain_copy FROM do_logins;
-	INSERT INTO do_lowered VALUES (1, lower(copied)), (2, lower(second)), (3, lower(plain_copy)), (4, lower(copied COLLATE "default"));
-	EXECUTE 'INSERT INTO do_lowered VALUES (5, lower($1))' USING copied;
-	FOR member IN SELECT * FROM do_logins LOOP
-		plain_copy := lower(member.ascii) || lower(member.plain) || (member.ascii ILIKE 'éva');
-		INSERT INTO do_lowered VALUES (6, lower(member.ascii)), (7, lower(member.plain)), (8, plain_copy);
-	END LOOP;
-END $$
-SELECT * FROM do_lowered ORDER BY id
-DROP TABLE do_logins, do_lowered
-
 -- EXECUTE runs its statement to the end, although INTO takes only the first row.
 CREATE TABLE do_counts (position int, count bigint); CREATE SEQUENCE do_numbers
 DO $$ DECLARE first_value int; row_count int; BEGIN
@@ -145,7 +131,7 @@ DO $$ DECLARE first_value int; row_count int; BEGIN
 	EXECUTE 'SELECT nextval(''do_numbers'') FROM generate_series(1, 5)' INTO first_value;
 	GET DIAGNOSTICS row_count = ROW_COUNT;
 	INSERT INTO do_counts VALUES (6, first_value), (7, row_count), (8, currval('do_numbers'));
-END $$
+	END $$
 DO $$ DECLARE first_value int; BEGIN EXECUTE 'SELECT position FROM do_counts' INTO STRICT first_value; END $$
 SELECT * FROM do_counts ORDER BY position
 DROP TABLE do_counts; DROP SEQUENCE do_numbers
