@@ -68,7 +68,9 @@ func checkLargeInput(t *testing.T, client *sqltest.Client, input largeInput) boo
 	defer cancel()
 	start := time.Now()
 	err := client.Exec(ctx, input.text).Close()
-	t.Logf("%.1f s, %.80q: %.200q", time.Since(start).Seconds(), fmt.Sprint(err), input.text)
+	if duration := time.Since(start); duration > 2*time.Second {
+		t.Logf("%.1f s, %.80q: %.200q", duration.Seconds(), fmt.Sprint(err), input.text)
+	}
 	if code := sqltest.GetCode(err); err != nil {
 		isLimit := pgerrcode.IsInsufficientResources(code) || pgerrcode.IsProgramLimitExceeded(code) || code == pgerrcode.QueryCanceled
 		assert.True(t, isLimit || input.mayBeInvalid && !pgerrcode.IsInternalError(code), "%.300s: %.300s", input.text, err)

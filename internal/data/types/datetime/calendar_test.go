@@ -1,6 +1,7 @@
 package datetime
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -50,4 +51,11 @@ func TestLoadSettingZone(t *testing.T) {
 		_, err := LoadSettingZone(name)
 		require.Error(t, err, name)
 	}
+}
+
+func TestLongZoneNameIsRefused(t *testing.T) {
+	_, err := LoadZone(strings.Repeat("x", 254)+"1", time.UTC)
+	require.NoError(t, err)
+	_, err = LoadZone(strings.Repeat("x", 255)+"1", time.UTC)
+	require.ErrorContains(t, err, "not recognized")
 }

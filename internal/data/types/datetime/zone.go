@@ -50,6 +50,11 @@ func LoadZone(name string, sessionLocation *time.Location) (Zone, error) {
 }
 
 func findZone(name string) *time.Location {
+	// As in PostgreSQL. The match of a longer name could not be canceled.
+	const maxNameBytes = 255
+	if len(name) > maxNameBytes {
+		return nil
+	}
 	if location := findNamedZone(name); location != nil {
 		return location
 	}

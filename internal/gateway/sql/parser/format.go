@@ -181,9 +181,10 @@ func ParseQuery(text string) (*pg.Node, error) {
 
 // QuoteName returns name as an SQL identifier, in double quotes only if it needs them.
 func QuoteName(name string) string {
-	// Only a single word is scanned, since the tokens of a text take 100 times its size.
+	// Only the start of a single word is scanned, since the scanner takes many times the size of its input. No keyword is as long.
+	const maxScannedBytes = 64
 	if strings.Trim(name, "abcdefghijklmnopqrstuvwxyz_0123456789") == "" {
-		if scan, err := pg.Scan(name); err == nil && len(scan.Tokens) == 1 &&
+		if scan, err := pg.Scan(name[:min(len(name), maxScannedBytes)]); err == nil && len(scan.Tokens) == 1 &&
 			(scan.Tokens[0].Token == pg.Token_IDENT || scan.Tokens[0].KeywordKind == pg.KeywordKind_UNRESERVED_KEYWORD) {
 			return name
 		}
