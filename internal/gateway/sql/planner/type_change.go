@@ -83,8 +83,7 @@ func keepOperandTypes(root *pg.Node, previous *binder, newTypes map[*pg.Node]typ
 			return true
 		}
 		for _, operand := range operands {
-			// The operators take integers of different sizes without a cast.
-			if own, isKnown := oldTypes[operand]; isKnown && own != resultType && (own == types.Unknown || !resultType.IsInteger()) {
+			if own, isKnown := oldTypes[operand]; isKnown && own != resultType && !takesOwnType(node, own, resultType) {
 				previous.writeCast(operand, resultType)
 				hasChanged = true
 			}
@@ -92,6 +91,14 @@ func keepOperandTypes(root *pg.Node, previous *binder, newTypes map[*pg.Node]typ
 		return true
 	})
 	return hasChanged
+}
+
+// takesOwnType reports whether PostgreSQL does not cast an operand of node from own to resultType. Its operators other than % take
+// integers of different sizes, and NULLIF compares a real in double precision.
+func takesOwnType(node *pg.Node, own, resultType types.Type) bool {
+	operation := node.GetAExpr()
+	return own.IsInteger() && resultType.IsInteger() && !slices.Contains(listStrings(operation.GetName()), "%") ||
+		own.IsNumber() && resultType == types.Float4 && operation.GetKind() == pg.A_Expr_Kind_AEXPR_NULLIF
 }
 
 // keepArgumentTypes writes out the implicit casts in each call of a function that would get another overload, and in a call of a
@@ -118,8 +125,7 @@ func keepArgumentTypes(root *pg.Node, previous, current *binder) (hasChanged boo
 			case !isKnown || own == target || own.Kind == types.KindBpchar || target.Element().Kind == types.KindEnum:
 			case !isUnbound(node) && (own == types.Unknown || target.IsText()):
 				// keepLiteralTypes and keepUnpaddedOperands decide.
-			case node.GetAExpr() != nil && own.IsInteger() && call.Type().IsInteger():
-				// The operators take integers of different sizes without a cast.
+			case node.GetAExpr() != nil && takesOwnType(node, own, call.Type()):
 			case expr.CanCastImplicitly(own, target):
 				previous.writeCast(operand, target)
 				hasChanged, descends = true, false

@@ -238,3 +238,9 @@ INSERT INTO literals VALUES ('2020-01-01')
 INSERT INTO literals VALUES ('2019-12-31')
 INSERT INTO literals VALUES ('2020-01-03')
 DROP TABLE literals
+CREATE TABLE literals (small smallint CHECK (small % 2 <> 1), other smallint CHECK (other % 2 <> 1), rate real CHECK (nullif(rate, 2.1) IS NOT NULL))
+INSERT INTO literals VALUES (2, 2, 2.1); ALTER TABLE literals ALTER small TYPE numeric, ALTER other TYPE real, ALTER rate TYPE double precision
+INSERT INTO literals VALUES (2.5, 2, 1)
+INSERT INTO literals VALUES (2, 3.2, 1)
+INSERT INTO literals VALUES (2, 2, 2.1)
+DROP TABLE literals
