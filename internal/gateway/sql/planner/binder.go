@@ -68,7 +68,7 @@ type binder struct {
 	assignedTypes assignedTypes
 	// nodeTypes, unless it is nil, collects the type of each bound expression.
 	nodeTypes map[*pg.Node]types.Type
-	// nodeCalls then collects the expressions that are calls.
+	// nodeCalls, unless it is nil, collects the expressions that are calls.
 	nodeCalls   map[*pg.Node]*expr.Call
 	repetitions []repetition
 	qualifiers  qualifiers

@@ -36,6 +36,8 @@ func (b *binder) bindExpression(s *scope, node *pg.Node) (expr.Expr, error) {
 	}
 	if b.nodeTypes != nil {
 		b.nodeTypes[node] = result.Type().Base()
+	}
+	if b.nodeCalls != nil {
 		b.nodeCalls[node], _ = result.(*expr.Call)
 	}
 	result = s.preserveKeyForm(result)
