@@ -137,7 +137,7 @@ type Layout struct {
 	GroupIDs []uint32
 }
 
-// GetLayout returns the current ranges of a table.
+// GetLayout returns the current ranges of a table. It omits an index that a job is building, whose ranges meta does not change.
 func (c *Client) GetLayout(ctx context.Context, tableName string) (Layout, error) {
 	view, err := c.getView(ctx)
 	if err != nil {
@@ -147,9 +147,15 @@ func (c *Client) GetLayout(ctx context.Context, tableName string) (Layout, error
 	if err != nil {
 		return Layout{}, err
 	}
+	jobs, err := c.listJobRecords(ctx)
+	if err != nil {
+		return Layout{}, err
+	}
 	var layout Layout
 	for _, index := range table.Indexes {
-		layout.Indexes = append(layout.Indexes, slices.Collect(view.Ranges.GetIndex(index.Id).All()))
+		if !slices.ContainsFunc(jobs, func(job *metapb.Job) bool { return job.IsOpen() && slices.Contains(job.IndexIds, index.Id) }) {
+			layout.Indexes = append(layout.Indexes, slices.Collect(view.Ranges.GetIndex(index.Id).All()))
+		}
 	}
 	for _, group := range view.Topology.ListGroups() {
 		if group.AcceptsRanges() {
