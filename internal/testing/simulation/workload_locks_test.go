@@ -28,16 +28,19 @@ type heldLock struct {
 
 func init() {
 	workloads["locks"] = func(*rand.Rand) workload {
-		w := &locks{}
+		w, expectedSQLStates := &locks{}, []string{pgerrcode.LockNotAvailable}
+		if !requiresAvailability {
+			// A session whose advisory locks have expired gets this.
+			expectedSQLStates = append(expectedSQLStates, pgerrcode.ObjectNotInPrerequisiteState)
+		}
 		return workload{
 			setup: []string{
 				"CREATE TABLE guards (id bigint PRIMARY KEY); CREATE TABLE guarded_writes (id bigint PRIMARY KEY)",
 				fmt.Sprintf("INSERT INTO guards SELECT generate_series(0, %d)", guardCount-1),
 			},
-			tables:  []string{"guards", "guarded_writes"},
-			actions: []func(*client){w.holdRowLock, w.holdRowLock, w.holdRowLock, w.holdRowLock, w.holdAdvisoryLock, w.holdAdvisoryLock},
-			// A session whose advisory locks have expired gets this.
-			expectedSQLStates: []string{pgerrcode.ObjectNotInPrerequisiteState},
+			tables:            []string{"guards", "guarded_writes"},
+			actions:           []func(*client){w.holdRowLock, w.holdRowLock, w.holdRowLock, w.holdRowLock, w.holdAdvisoryLock, w.holdAdvisoryLock},
+			expectedSQLStates: expectedSQLStates,
 		}
 	}
 }

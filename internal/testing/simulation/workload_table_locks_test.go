@@ -2,15 +2,18 @@ package simulation
 
 import (
 	"math/rand/v2"
+
+	"github.com/jackc/pgerrcode"
 )
 
 // The workload table_locks derives IDs from a table's maximum under a lock of the table or its sequence. No constraint makes them unique.
 func init() {
 	workloads["table_locks"] = func(*rand.Rand) workload {
 		return workload{
-			setup:   []string{"CREATE TABLE invoices (id bigserial); CREATE TABLE receipts (id bigint); INSERT INTO invoices DEFAULT VALUES; INSERT INTO receipts VALUES (1)"},
-			tables:  []string{"invoices", "receipts"},
-			actions: []func(*client){addInvoice, addInvoice, addInvoice, resetInvoiceSequence, addReceipt, auditIDs},
+			setup:             []string{"CREATE TABLE invoices (id bigserial); CREATE TABLE receipts (id bigint); INSERT INTO invoices DEFAULT VALUES; INSERT INTO receipts VALUES (1)"},
+			tables:            []string{"invoices", "receipts"},
+			actions:           []func(*client){addInvoice, addInvoice, addInvoice, resetInvoiceSequence, addReceipt, auditIDs},
+			expectedSQLStates: []string{pgerrcode.LockNotAvailable},
 		}
 	}
 }
