@@ -6,4 +6,4 @@
 - **Fix:** It only locks them. A writer or a schema change that has its lock compares the table's publications in its snapshot with the latest ones.
   An edit that raises versions inside meta was not built: meta's history, the gateways' feed and a standby's commit would still carry all descriptors.
 - **Test:** `TestPublicationChangeStoresNoTable`, `TestFixedSnapshotCannotMissChangeOfPublication`.
-- **Cost:** One comparison of catalog versions for each written table of a statement. Gateways of 0.4 do not make it.
+- **Cost:** One comparison of catalog versions for each written table of a statement. Gateways of 0.4 do not make it, so [some tables still get a version](old-gateway-missed-change-of-publication.md) before the upgrade.

@@ -31,11 +31,7 @@ func (t *Transaction) lockRepublishedTables(ctx context.Context) (required *feed
 			return nil, err
 		}
 		listUnlocked := func(schema *catalog.Catalog) []uint32 {
-			return slices.DeleteFunc(listRepublishedTables(schema, changes), func(id uint32) bool {
-				// A table that the transaction has changed for its writers has its lock.
-				pending := t.changes[id]
-				return lockedIDs[id] || pending != nil && (pending.committed == nil || !pending.keepsWriters)
-			})
+			return slices.DeleteFunc(listRepublishedTables(schema, changes), func(id uint32) bool { return lockedIDs[id] || t.excludesWriters(id) })
 		}
 		tableIDs := listUnlocked(t.schema)
 		if len(tableIDs) == 0 {
@@ -51,8 +47,12 @@ func (t *Transaction) lockRepublishedTables(ctx context.Context) (required *feed
 				required = getRequiredCatalog(reader.Snapshot(), changes)
 				return nil
 			})
-			if err != nil || len(tableIDs) == 0 {
-				return required, err
+			if err != nil {
+				return nil, err
+			}
+			if len(tableIDs) == 0 {
+				t.excludeWritersOfVersion4(changes)
+				return required, nil
 			}
 		}
 		if err := t.host.LockObjects(ctx, metapb.ModeSchemaChange, tableIDs...); err != nil {
@@ -60,6 +60,26 @@ func (t *Transaction) lockRepublishedTables(ctx context.Context) (required *feed
 		}
 		for _, id := range tableIDs {
 			lockedIDs[id] = true
+		}
+	}
+}
+
+// excludesWriters reports whether the transaction has created a table or changed it for its writers, and so has its lock.
+func (t *Transaction) excludesWriters(tableID uint32) bool {
+	pending := t.changes[tableID]
+	return pending != nil && (pending.committed == nil || !pending.keepsWriters)
+}
+
+// excludeWritersOfVersion4 gives a new version to each republished table whose updates or deletions are now refused. A gateway of
+// release 0.4 compares no publications, so with an earlier snapshot it would commit those, and no slot would have them.
+func (t *Transaction) excludeWritersOfVersion4(changes []objectChange) {
+	if t.manager.client.Node.GetClusterVersion() >= version.Correctness {
+		return
+	}
+	for _, id := range slices.DeleteFunc(listRepublishedTables(t.schema, changes), t.excludesWriters) {
+		table := t.schema.GetEntry(id).(*catalog.Table)
+		if t.schema.CheckReplicaIdentity(table, catalog.PublishUpdate) != nil || t.schema.CheckReplicaIdentity(table, catalog.PublishDelete) != nil {
+			t.replaceTable(table, table.Clone(), false)
 		}
 	}
 }

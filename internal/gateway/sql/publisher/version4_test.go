@@ -143,3 +143,18 @@ func TestIncompleteNetEffectIsRefusedAtVersion4(t *testing.T) {
 		require.Equal(t, map[bool]string{false: "COMMIT", true: "ERROR 0A000"}[test.isRefused], client.Run("COMMIT"), test.statements)
 	}
 }
+
+func TestGatewayOfVersion4CannotMissChangeOfPublication(t *testing.T) {
+	t.Parallel()
+	started := startAtVersion4(t)
+	oldGateway := started.Gateways[1]
+	oldGateway.Kill()
+	oldGateway.Command[0] = clustertest.BuildRelease(t, clustertest.Version4Commit)
+	require.NoError(t, oldGateway.Start())
+	require.NoError(t, started.WaitUntilReady(t.Context(), oldGateway))
+	owner, writer := sqltest.Connect(t, started.DSNs[0]), sqltest.Connect(t, started.DSNs[1])
+	owner.MustRun("CREATE TABLE visits (id int); INSERT INTO visits VALUES (1); CREATE PUBLICATION shop")
+	writer.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE visits")
+	owner.MustRun("ALTER PUBLICATION shop ADD TABLE visits")
+	require.Contains(t, writer.Run("DELETE FROM visits; COMMIT"), "ERROR 40001")
+}
