@@ -18,13 +18,23 @@ type Summary struct {
 	ChangesKey bool
 	// KeyHashes has the primary keys of each operation. It is nil unless a publication omits an operation.
 	KeyHashes map[catalog.Operation][]uint64
+	// OmitsKeys reports that KeyHashes is incomplete. So is that of each later summary.
+	OmitsKeys bool
+	// totalKeyCount includes the keys of the earlier summaries.
+	totalKeyCount int
 }
+
+// maxKeyHashCount bounds the memory of a transaction's summaries.
+const maxKeyHashCount = 1 << 19
 
 var keyHashSeed = maphash.MakeSeed()
 
-// NewSummary returns the summary of a statement that has not yet changed a row.
-func NewSummary(definition catalog.PublishedDefinition) *Summary {
+// NewSummary returns the summary of a statement that has not yet changed a row. earlier has those of its transaction.
+func NewSummary(definition catalog.PublishedDefinition, earlier []*Summary) *Summary {
 	s := &Summary{Definition: definition}
+	if len(earlier) > 0 {
+		s.totalKeyCount = earlier[len(earlier)-1].totalKeyCount
+	}
 	for _, member := range definition.Memberships {
 		if !slices.Contains(member.Operations, catalog.PublishUpdate) || !slices.Contains(member.Operations, catalog.PublishDelete) {
 			s.KeyHashes = map[catalog.Operation][]uint64{}
@@ -57,6 +67,13 @@ func (w *Writer) summarizeChange(table *catalog.Table, oldRow, newRow []types.Da
 	}
 	if s.KeyHashes != nil {
 		w.key, _ = primary.Layout.AppendKey(w.key[:0], keyRow)
-		s.KeyHashes[operation] = append(s.KeyHashes[operation], maphash.Bytes(keyHashSeed, w.key))
+		s.addKey(operation, w.key)
+	}
+}
+
+func (s *Summary) addKey(operation catalog.Operation, key []byte) {
+	if s.OmitsKeys = s.totalKeyCount == maxKeyHashCount; !s.OmitsKeys {
+		s.totalKeyCount++
+		s.KeyHashes[operation] = append(s.KeyHashes[operation], maphash.Bytes(keyHashSeed, key))
 	}
 }

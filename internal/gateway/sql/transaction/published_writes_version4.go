@@ -19,7 +19,8 @@ func (t *Transaction) addSummary(definition catalog.PublishedDefinition) *mutati
 	if !definition.IsPublished() && (t.schemaChanges == nil || len(t.committedSchema.ListPublications()) == 0) {
 		return nil
 	}
-	summary, published := mutation.NewSummary(definition), &t.effects.written.published
+	published := &t.effects.written.published
+	summary := mutation.NewSummary(definition, published.summaries)
 	published.summaries = append(published.summaries, summary)
 	return summary
 }
@@ -81,7 +82,8 @@ func checkOmittedOperations(summaries []*mutation.Summary) error {
 						changedRows[publishedRow{name, keyHash}] = operation != catalog.PublishDelete
 					}
 				case operation != catalog.PublishInsert:
-					isOverwritten = slices.ContainsFunc(summary.KeyHashes[operation], func(keyHash uint64) bool { return changedRows[publishedRow{name, keyHash}] })
+					isOverwritten = summary.OmitsKeys && changedTables[publishedTable{name, table.ID}] ||
+						slices.ContainsFunc(summary.KeyHashes[operation], func(keyHash uint64) bool { return changedRows[publishedRow{name, keyHash}] })
 				}
 				if isOverwritten {
 					return ddl.NewNetEffectError(fmt.Sprintf("changing a row of table %q twice in one transaction", table.Name),
