@@ -30,7 +30,7 @@ func StopContinuous(ctx context.Context, options Options) (warnings []string, er
 type Listing struct {
 	Ranges      []TimeRange `json:"restorable_ranges"`
 	BackupNames []string    `json:"backups"`
-	// Warnings name the missing or damaged files for which times or backups are omitted.
+	// Warnings name the missing, damaged or unreadable files for which times or backups are omitted.
 	Warnings []string `json:"warnings,omitempty"`
 }
 
@@ -73,7 +73,7 @@ func List(ctx context.Context, location string) (Listing, error) {
 		switch {
 		case err == nil:
 			listing.BackupNames = append(listing.BackupNames, name)
-		case continuous.IsDamage(err):
+		case log.IsFileError(ctx, err):
 			reportDamage(fmt.Errorf("the backup %s cannot be restored: %s", name, sqlerror.Convert(err).Message))
 		default:
 			return listing, err

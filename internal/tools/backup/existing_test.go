@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -152,4 +154,28 @@ func TestRestoreOfPublicationWaitsForWriters(t *testing.T) {
 	client.WaitUntil("SELECT count(*) > 0 FROM pg_locks WHERE NOT granted", "t")
 	writer.Expect("COMMIT", "COMMIT")
 	require.NoError(t, <-outcome)
+}
+
+func TestListContinuesAfterAnUnreadableFile(t *testing.T) {
+	t.Parallel()
+	client, options := backUpNewCluster(t, "CREATE TABLE visits (id int); INSERT INTO visits VALUES (1)")
+	client.MustRun("CALL ordex_start_continuous_backup('" + options.Location + "', '1h')")
+	_, err := StopContinuous(t.Context(), options)
+	require.NoError(t, err)
+	for _, pattern := range []string{"files/*/*", "continuous/bases/*/files/*/*"} {
+		paths, err := filepath.Glob(filepath.Join(options.Location, pattern))
+		require.NoError(t, err)
+		require.NotEmpty(t, paths)
+		// Even root cannot open a link to itself.
+		require.NoError(t, os.Remove(paths[0]))
+		require.NoError(t, os.Symlink(paths[0], paths[0]))
+	}
+	client.MustRun("TRUNCATE visits")
+	_, err = Write(t.Context(), options)
+	require.NoError(t, err)
+	listing, err := List(t.Context(), options.Location)
+	require.NoError(t, err)
+	require.Len(t, listing.BackupNames, 1)
+	require.Empty(t, listing.Ranges)
+	require.Len(t, listing.Warnings, 2)
 }

@@ -15,7 +15,7 @@ type loggedRange struct {
 	firstLogNumber, lastLogNumber uint64
 }
 
-// ListRanges returns the restorable periods, oldest first. It reads every file, and gives the error of each damaged one to reportDamage.
+// ListRanges returns the restorable periods, oldest first. It reads every file, and gives the error of each damaged or unreadable one to reportDamage.
 func (a *Archive) ListRanges(ctx context.Context, reportDamage func(error)) ([]TimeRange, error) {
 	bases, _, err := a.ListBases(ctx)
 	if err != nil {
@@ -46,7 +46,7 @@ func (a *Archive) listLoggedRanges(ctx context.Context, bases []*Base, reportDam
 		if err != nil {
 			return nil, err
 		}
-		if err = a.verifyBase(ctx, base); IsDamage(err) {
+		if err = a.verifyBase(ctx, base); a.IsFileError(ctx, err) {
 			reportDamage(err)
 			// A restore of a later time starts from this base.
 			if previous.GetChainStart() == base.Progress.ChainStart {

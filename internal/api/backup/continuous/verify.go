@@ -3,7 +3,10 @@ package continuous
 import (
 	"context"
 
+	"github.com/jackc/pgerrcode"
+
 	"ordex.invalid/ordex.git/internal/api/backup"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 )
 
 // Verify reads every file of base and of the log files that continue it up to lastNumber. It fails if one is missing or damaged.
@@ -18,6 +21,15 @@ func (a *Archive) Verify(ctx context.Context, base *Base, lastNumber uint64) err
 		}
 	}
 	return a.verifyBase(ctx, base)
+}
+
+// IsFileError reports whether err is damage, or a failed access while the location responds, as to an object in cold storage.
+func (a *Archive) IsFileError(ctx context.Context, err error) bool {
+	if !sqlerror.HasCode(err, pgerrcode.IOError) {
+		return IsDamage(err)
+	}
+	_, err = a.listEntries(ctx, logDirectory)
+	return err == nil
 }
 
 func (a *Archive) verifyBase(ctx context.Context, base *Base) error {
@@ -67,7 +79,7 @@ func (a *Archive) listIntactLogs(ctx context.Context, reportDamage func(error)) 
 		switch {
 		case err == nil:
 			intactNumbers = append(intactNumbers, number)
-		case IsDamage(err):
+		case a.IsFileError(ctx, err):
 			reportDamage(err)
 		default:
 			return nil, err
