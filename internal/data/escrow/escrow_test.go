@@ -114,3 +114,18 @@ func TestCombineKeepsTheBoundsOfEarlierStatements(t *testing.T) {
 	wholeRange := Bound{Limit: NewNumber(types.NewInt(math.MinInt64))}
 	require.Equal(t, Granted, admitUpdate(row, Combine(newUpdate(-1, wholeRange), newUpdate(-1, wholeRange)), nil))
 }
+
+func TestRebaseOmitsTheScaleOfLaterUpdates(t *testing.T) {
+	parse := func(text string) types.Datum {
+		number, err := decimal.Parse(text)
+		require.NoError(t, err)
+		return types.NewBytes(number)
+	}
+	newRow := func(text string) Row { return Row{fields: []types.Datum{parse(text)}} }
+	newUpdate := func(text string) *Update { return &Update{Additions: []Addition{{Delta: Number{parse(text)}}}} }
+	// The transaction adds 1.0 to 10, and then 0.125.
+	for committed, expected := range map[string]string{"11.125": "11.0", "13.125": "13.0", "11.375": "11.25", "13.1250": "13.0000"} {
+		rebased := newRow("11.0").Rebase(newUpdate("1.0"), newRow(committed), newUpdate("1.125"))
+		require.Equal(t, expected, decimal.Number(rebased.fields[0].Bytes()).String())
+	}
+}

@@ -47,6 +47,20 @@ func (n Number) applyDecimal(other Number, compute func(left, right decimal.Numb
 	return Number{}
 }
 
+// removeScaleOf drops the trailing zeros that n may have got from delta, down to the scale of original. All are of one kind.
+func (n Number) removeScaleOf(delta, original Number) Number {
+	number := decimal.Number(n.Bytes())
+	if !n.IsBytes() || number.Scale() > decimal.Number(delta.Bytes()).Scale() {
+		return n
+	}
+	for scale := decimal.Number(original.Bytes()).Scale(); scale < number.Scale(); scale++ {
+		if rounded, err := number.Round(scale, decimal.TowardZero); err == nil && decimal.Compare(rounded, number) == 0 {
+			return Number{types.NewBytes(rounded)}
+		}
+	}
+	return n
+}
+
 // compare orders two numbers of one kind.
 func (n Number) compare(other Number) (order int, isComparable bool) {
 	if n.IsBytes() && other.IsBytes() {

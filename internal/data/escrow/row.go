@@ -76,7 +76,7 @@ func (r Row) Rebase(update *Update, later Row, laterUpdate *Update) Row {
 		if earlier := update.findAddition(addition.Field); earlier != nil {
 			number = number.Add(earlier.Delta)
 		}
-		rebased.fields[addition.Field] = number.Datum
+		rebased.fields[addition.Field] = number.removeScaleOf(addition.Delta, Number{r.fields[addition.Field]}).Datum
 	}
 	return rebased
 }
