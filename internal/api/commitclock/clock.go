@@ -168,3 +168,8 @@ func FindCommitTime(chunks []*metapb.ClockChunk, timestamp uint64) int64 {
 	chunk := chunks[chunkCount-1]
 	return GetSample(chunk, sort.Search(len(chunk.TimeOffsets), func(index int) bool { return GetSample(chunk, index).Timestamp >= timestamp })-1).Time
 }
+
+// IsCommittedAfter reports whether timestamp became the latest after targetTime, even if chunks have rounded its time up to the end of a chunk.
+func IsCommittedAfter(chunks []*metapb.ClockChunk, timestamp uint64, targetTime int64) bool {
+	return FindCommitTime(chunks, timestamp)/chunkMicroseconds > targetTime/chunkMicroseconds
+}

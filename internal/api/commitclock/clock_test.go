@@ -61,3 +61,17 @@ func TestCutsCoverEachSampleOnce(t *testing.T) {
 		require.Equal(t, after%101, end.Timestamp)
 	}
 }
+
+func TestRoundedCommitTimeIsNotLater(t *testing.T) {
+	const timestamp, readTime = 2, second + resolutionMicroseconds + 10
+	var clock Clock
+	clock.Add(Sample{second, timestamp - 2})
+	clock.Add(Sample{readTime - 1, timestamp - 1})
+	clock.Add(Sample{readTime + 1, timestamp})
+	require.False(t, IsCommittedAfter(clock.ListChunks(), timestamp, readTime), "a merged sample")
+	for index := range int64(2 * maxSampleCount) {
+		clock.Add(Sample{readTime + (index+1)*resolutionMicroseconds, timestamp + 1 + uint64(index)})
+	}
+	require.False(t, IsCommittedAfter(clock.ListChunks(), timestamp, readTime), "a reduced chunk")
+	require.True(t, IsCommittedAfter(clock.ListChunks(), timestamp, second-1))
+}
