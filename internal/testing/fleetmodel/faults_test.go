@@ -23,10 +23,9 @@ func runOnWarmFleet(t *testing.T, test func(*testing.T, *fleet)) {
 	})
 }
 
-// measureRepeatedly returns a report of each of several fleets. The seed fixes neither the order of goroutines nor the
-// gateways' random choices, so a limit within a few standard deviations of a figure must apply to its median.
-func measureRepeatedly(t *testing.T, runScenario func(*fleet) report) []report {
-	const runCount = 5
+// measureRepeatedly returns a report of each of runCount fleets. The seed fixes neither the order of goroutines nor the gateways' random
+// choices. So where single runs reach a limit by chance, a lower one applies to the mean (journal/bugs/fleet-model-medians-hide-regressions.md).
+func measureRepeatedly(t *testing.T, runCount int, runScenario func(*fleet) report) []report {
 	results := make([]report, runCount)
 	for index := range results {
 		runOnWarmFleet(t, func(_ *testing.T, f *fleet) { results[index] = runScenario(f) })
@@ -35,15 +34,22 @@ func measureRepeatedly(t *testing.T, runScenario func(*fleet) report) []report {
 	return results
 }
 
+func getMean(results []report, getValue func(report) float64) (mean float64) {
+	for _, result := range results {
+		mean += getValue(result) / float64(len(results))
+	}
+	return mean
+}
+
 func TestSaturatedStoreDelaysFewPages(t *testing.T) {
 	t.Parallel()
-	results := measureRepeatedly(t, func(f *fleet) report {
+	results := measureRepeatedly(t, 5, func(f *fleet) report {
 		f.mutex.Lock()
 		f.stores[0].costFactor = 8
 		f.mutex.Unlock()
 		return f.measure(3 * time.Second)
 	})
-	require.Less(t, getMedian(results, func(r report) time.Duration { return r.overallPageTail }), queryShapes[pageShapeIndex].limit)
+	require.Less(t, getMean(results, func(r report) float64 { return r.overallPageTail.Seconds() }), 0.9*queryShapes[pageShapeIndex].limit.Seconds())
 	for _, result := range results {
 		require.Less(t, result.firstStoreShare, 0.4)
 	}
@@ -63,18 +69,18 @@ func TestIsolatedStoreCostsLittleAndReturnsGradually(t *testing.T) {
 
 func TestGatewaysOfALostZoneMoveAtOnceAndEvenly(t *testing.T) {
 	t.Parallel()
-	results := measureRepeatedly(t, func(f *fleet) report {
+	results := measureRepeatedly(t, 5, func(f *fleet) report {
 		f.isolateStores(time.Minute, func(index int) bool { return index%zoneCount == 0 })
 		return f.measure(2 * time.Second)
 	})
 	for _, result := range results {
 		require.Less(t, result.lateSeconds, 0.1)
 		require.Less(t, result.repetitionRate, 2.0)
+		require.Less(t, result.coverSize, reducedSize.storeCount/2)
 	}
-	require.Less(t, getMedian(results, func(r report) int { return r.coverSize }), reducedSize.storeCount/2)
-	require.Less(t, getMedian(results, func(r report) float64 {
+	require.Less(t, getMean(results, func(r report) float64 {
 		return math.Abs(float64(r.keyCountsByZone[2])/float64(r.keyCountsByZone[1]) - 1)
-	}), 0.1)
+	}), 0.075)
 }
 
 func TestStallsSendNoPageBackToALostZone(t *testing.T) {
@@ -94,7 +100,7 @@ func TestStallsSendNoPageBackToALostZone(t *testing.T) {
 func TestStalledGatewaysStayInTheirZone(t *testing.T) {
 	t.Parallel()
 	const stallDuration = 150 * time.Millisecond
-	results := measureRepeatedly(t, func(f *fleet) report {
+	results := measureRepeatedly(t, 10, func(f *fleet) report {
 		f.mutex.Lock()
 		for index := range 48 {
 			stalled := f.gateways[index%f.gatewayCount]
@@ -103,5 +109,5 @@ func TestStalledGatewaysStayInTheirZone(t *testing.T) {
 		f.mutex.Unlock()
 		return f.measure(3 * time.Second)
 	})
-	require.Less(t, getMedian(results, func(r report) int { return r.coverSize }), reducedSize.storeCount/2)
+	require.Less(t, getMean(results, func(r report) float64 { return float64(r.coverSize) }), 45.0)
 }

@@ -91,7 +91,7 @@ func (f *fleet) measure(duration time.Duration) (r report) {
 }
 
 func (r report) String() string {
-	return fmt.Sprintf("p50 %v p99 %v all %v slowest %v late %.3fs repeated %.2f frames/s %d cover %d load %.2f max %.2f service %v %v",
+	return fmt.Sprintf("p50 %v p99 %v all %v slowest %v late %.3fs repeated %.2f frames/s %d cover %d load %.2f max %.2f service %v %v zones %v",
 		r.medians, r.tails, r.overallPageTail, r.maxPageLatency, r.lateSeconds, r.repetitionRate, r.frameRate, r.coverSize,
-		r.utilization, r.maxUtilization, r.serviceTime, r.serviceTimeTail)
+		r.utilization, r.maxUtilization, r.serviceTime, r.serviceTimeTail, r.keyCountsByZone)
 }
