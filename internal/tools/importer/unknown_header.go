@@ -15,6 +15,9 @@ var (
 	numberPattern  = regexp.MustCompile(`[-+]?\d[\d.,]*`)
 	addressPattern = regexp.MustCompile(`\S+@\S+`)
 	yearPattern    = regexp.MustCompile(`^(19|20)\d\d$`)
+	wordPattern    = regexp.MustCompile(`\p{Lu}?\p{Ll}+|\p{L}+`)
+	// labelWords are common in the names of text columns, and rare in their values.
+	labelWords = strings.Fields(`address category city code col column comment country description email field id key label name note number region state status text title type value`)
 )
 
 // unknownHeader is a first line that names no column, and so may be the first row of a file without a header.
@@ -76,8 +79,9 @@ func (h *unknownHeader) addRows(other *unknownHeader) {
 	}
 }
 
-// check fails if the line has a field that seems a value, and none that can only be a name. isCertain is set if it has only the latter.
-func (h *unknownHeader) check(options Options, nullText string) (isCertain bool, err error) {
+// check fails if the line may be a row. isCertain is set if it has a field that can only be a name, and none that seems a value.
+// isRepeated says that several files start with it.
+func (h *unknownHeader) check(options Options, nullText string, isRepeated bool) (isCertain bool, err error) {
 	hasName := len(h.fields) != len(options.TargetTypes)
 	var values []string
 	for index, field := range h.fields[:min(len(h.fields), len(options.TargetTypes))] {
@@ -85,20 +89,39 @@ func (h *unknownHeader) check(options Options, nullText string) (isCertain bool,
 		case field.text == "" || field.text == nullText:
 		case yearPattern.MatchString(field.text) && strings.Contains(options.TargetColumns[index], field.text):
 			hasName = true
-		case field.isShapeRepeated || acceptsText(columnType, field.text) && !acceptsText(columnType, "x"):
+		case field.isShapeRepeated || field.shape == getShape("1") || acceptsText(columnType, field.text) && !acceptsText(columnType, "x"):
 			values = append(values, field.text)
 		case !acceptsText(columnType, field.text):
 			hasName = true
 		}
 	}
-	if len(values) > 0 && !hasName && !h.isReportHeader(values) {
+	// A field that its column refuses may also be a bad value, so it does not outweigh a number.
+	hasNumber := slices.ContainsFunc(values, func(text string) bool { return numberPattern.MatchString(text) && !yearPattern.MatchString(text) })
+	if len(values) > 0 && (!hasName || hasNumber) && !h.isReportHeader(values) {
 		return false, fmt.Errorf("names none of the columns and has the value %.80q, so it may be a row: omit --header if it is one, or else pass --force-header", values[0])
 	}
 	mayBeTitle := len(h.fields) != len(options.TargetTypes) || slices.ContainsFunc(h.fields, func(field headerField) bool { return field.text == "" })
 	if mayBeTitle && h.firstRow != nil && h.firstRow.isReportHeader(h.firstRow.listNumbers()) {
 		return false, errors.New("names none of the columns and precedes a series of years, so it may be a title: remove it if it is one, or else pass --force-header")
 	}
+	if !hasName && len(values) == 0 && !isRepeated && !h.hasMostlyLabels(options.TargetColumns) {
+		return false, errors.New("names none of the columns and fits their types, so it may be a row: omit --header if it is one, or else pass --force-header")
+	}
 	return hasName && len(values) == 0, nil
+}
+
+// hasMostlyLabels reports whether over half of the fields have a word of labelWords or of columnNames.
+func (h *unknownHeader) hasMostlyLabels(columnNames []string) bool {
+	knownWords, labelCount := append(wordPattern.FindAllString(strings.Join(columnNames, " "), -1), labelWords...), 0
+	isKnown := func(word string) bool {
+		return slices.ContainsFunc(knownWords, func(known string) bool { return strings.EqualFold(known, word) })
+	}
+	for _, field := range h.fields {
+		if slices.ContainsFunc(wordPattern.FindAllString(field.text, -1), isKnown) {
+			labelCount++
+		}
+	}
+	return 2*labelCount > len(h.fields)
 }
 
 func (h *unknownHeader) listNumbers() (numbers []string) {
@@ -151,7 +174,7 @@ func checkUnknownHeaders(options Options, files []*inputFile, scans []fileScan) 
 			first.unknownHeader.addRows(scan.unknownHeader)
 		}
 	}
-	if isCertain, err := first.unknownHeader.check(options, first.config.GetNullText()); err != nil {
+	if isCertain, err := first.unknownHeader.check(options, first.config.GetNullText(), headerCount > 1); err != nil {
 		return nil, fmt.Errorf("%s, line 1: %.80q %w", files[firstIndex].name, first.header, err)
 	} else if isCertain || headerCount > 1 {
 		return nil, nil
