@@ -169,3 +169,15 @@ func TestNamesOfOtherObjectsInTargetAreRefused(t *testing.T) {
 	assert.Subset(t, f.listFindings(), []string{"error: constraint users_email_key ON public.users", "error: index public.users_id_idx",
 		"error: table public.orders", "error: view public.report", "error: type public.state", "error: sequence public.numbers"})
 }
+
+func TestKeptRoleLosesPrivilegesAndSettingsOfCanceledMigration(t *testing.T) {
+	f := newFixture(t, smallSchema+"; CREATE ROLE app LOGIN PASSWORD 'secret'; GRANT CREATE ON DATABASE postgres TO app; ALTER ROLE app SET lock_timeout = '7s'")
+	f.copyAndStop()
+	f.target.MustRun("CREATE SCHEMA drafts AUTHORIZATION app")
+	require.NoError(t, Cancel(f.ctx, f.options))
+	f.source.MustRun("REVOKE CREATE ON DATABASE postgres FROM app; ALTER ROLE app RESET ALL")
+	f.copyAndStop()
+	client := f.connectToTarget("app")
+	client.Expect("CREATE SCHEMA notes", "ERROR 42501")
+	client.Expect("SELECT current_setting('lock_timeout')", "0")
+}

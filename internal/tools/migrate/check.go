@@ -79,7 +79,7 @@ const sourceFindingsQuery = `
 		FROM pg_class WHERE oid = ANY ($1::text[]::regclass[]) AND relkind <> 'f' AND NOT pg_has_role(relowner, 'USAGE')
 	UNION ALL SELECT 'error', 'sequence ' || name, format('role %I cannot read it', current_user), 'Grant it SELECT.'
 		FROM unnest($2::text[]) name WHERE NOT has_sequence_privilege(name, 'SELECT')
-	UNION ALL SELECT 'error', 'schema ' || fence_name, 'an earlier cutover has exhausted the sequences that no column uses', format('Run DROP SCHEMA %s CASCADE, which restores them.', fence_name)
+	UNION ALL SELECT 'error', 'schema ' || fence_name, 'an earlier cutover has altered the sequences', format('Run DROP SCHEMA %s CASCADE, which restores them.', fence_name)
 		FROM pg_event_trigger, substring(evtname FROM '^(ordex_cutover_[a-z2-7]{10})_sequences$') fence_name WHERE fence_name IS NOT NULL
 	UNION ALL SELECT 'note', 'database ' || quote_ident(datname), 'its collation orders text by language, but Ordex by bytes',
 			'Where the order matters, sort by lower(column) or by a column with a sort key.'

@@ -70,7 +70,7 @@ func (s *session) waitForWriters(ctx context.Context, connection *pgx.Conn, tabl
 func Cutover(ctx context.Context, options Options, quietPeriod time.Duration, failbackDSN string) error {
 	mayHaveFence := false
 	err := options.runAttempts(ctx, maxAttemptCount, func(s *session) error {
-		if err := s.loadMigration(ctx, ""); err != nil {
+		if err := cmp.Or(s.loadMigration(ctx, ""), s.disableEventTriggers(ctx)); err != nil {
 			return err
 		}
 		for mayHaveFence = true; !s.state.isAfterCutover(); {
@@ -96,6 +96,12 @@ func Cutover(ctx context.Context, options Options, quietPeriod time.Duration, fa
 		return errors.Join(err, options.abortCutover(ctx))
 	}
 	return err
+}
+
+// disableEventTriggers applies to the session of a superuser, and not to ENABLE ALWAYS. The writes of a trigger that logs
+// schema changes would never let the source become quiet, or equal to the target.
+func (s *session) disableEventTriggers(ctx context.Context) error {
+	return executeStatement(ctx, s.source, "SELECT set_config('session_replication_role', 'replica', false) WHERE current_setting('is_superuser')::boolean")
 }
 
 // validateChecks follows the cutover, since it reads all rows of the tables.
@@ -193,7 +199,8 @@ func (s *session) explainByCutover(ctx context.Context, err error) error {
 
 // observeSource returns the source's activity once all that it has written so far has arrived.
 func (s *session) observeSource(ctx context.Context, sequenceNames []string) (result activity, err error) {
-	if err := s.waitForWriters(ctx, s.source, s.listMemberNames()); err != nil {
+	// A transaction that has used a sequence would block fenceSequences.
+	if err := s.waitForWriters(ctx, s.source, append(s.listMemberNames(), sequenceNames...)); err != nil {
 		return result, err
 	}
 	position, err := s.emitMarker(ctx)

@@ -112,7 +112,7 @@ func TestSourceRefusesWritesOfItsSubscriptionsAfterCutover(t *testing.T) {
 func TestCutoverLetsEventTriggersWrite(t *testing.T) {
 	f := newFixture(t, smallSchema+`; CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
 			INSERT INTO public.log SELECT command_tag FROM pg_event_trigger_ddl_commands(); END $$;
-		CREATE EVENT TRIGGER log_ddl ON ddl_command_end EXECUTE FUNCTION log_ddl()`)
+		CREATE EVENT TRIGGER log_ddl ON ddl_command_end EXECUTE FUNCTION log_ddl(); ALTER EVENT TRIGGER log_ddl ENABLE ALWAYS`)
 	f.startFollowing()
 	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
 	f.source.Expect("DELETE FROM log", "ERROR 25006")
@@ -210,6 +210,7 @@ func TestMigrationOfVersion4IsResumed(t *testing.T) {
 	f.source.MustRun("DELETE FROM log; INSERT INTO orders (total) VALUES (0)")
 	f.startFollowing()
 	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+	f.dropSourceFence()
 	f.assertEqualResults("TABLE log", "TABLE orders", "SELECT nextval('orders_id_seq')")
 }
 

@@ -119,12 +119,33 @@ func (s *session) enableFailback(ctx context.Context, isRequired bool) error {
 	return err
 }
 
-func (s *session) dropFailback(ctx context.Context) error {
-	name := s.getFailbackName()
-	if err := executeStatement(ctx, s.source, "DROP SUBSCRIPTION IF EXISTS "+name); err != nil {
+// dropSubscription first detaches a missing slot, as a killed command can leave it. DROP SUBSCRIPTION would fail on that.
+func (s *session) dropSubscription(ctx context.Context) error {
+	if exists, err := s.hasFailback(ctx); !exists {
 		return err
 	}
-	if err := executeStatement(ctx, s.source, "DROP SCHEMA IF EXISTS "+name+" CASCADE"); err != nil {
+	name := s.getFailbackName()
+	hasSlot, err := queryValue[bool](ctx, s.target, "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1)", name)
+	if err == nil && !hasSlot {
+		err = executeStatement(ctx, s.source, fmt.Sprintf("ALTER SUBSCRIPTION %[1]s DISABLE; ALTER SUBSCRIPTION %[1]s SET (slot_name = NONE)", name))
+	}
+	if err != nil && !hasCode(err, pgerrcode.UndefinedObject) {
+		return err
+	}
+	return executeStatement(ctx, s.source, "DROP SUBSCRIPTION IF EXISTS "+name)
+}
+
+// dropFailback runs no statement for a missing object, since even that fires the source's event triggers.
+func (s *session) dropFailback(ctx context.Context) error {
+	if err := s.dropSubscription(ctx); err != nil {
+		return err
+	}
+	name := s.getFailbackName()
+	hasSchema, err := queryValue[bool](ctx, s.source, "SELECT to_regnamespace($1) IS NOT NULL", name)
+	if hasSchema {
+		err = executeStatement(ctx, s.source, "DROP SCHEMA IF EXISTS "+name+" CASCADE")
+	}
+	if err != nil {
 		return err
 	}
 	exists, err := queryValue[bool](ctx, s.target, "SELECT EXISTS (SELECT FROM pg_publication WHERE pubname = $1)", name)
@@ -189,7 +210,7 @@ func (s *session) waitForSubscription(ctx context.Context) error {
 func Failback(ctx context.Context, options Options, quietPeriod time.Duration) error {
 	isComplete := false
 	return options.runAttempts(ctx, maxAttemptCount, func(s *session) error {
-		if err := s.loadMigration(ctx, ""); err != nil {
+		if err := cmp.Or(s.loadMigration(ctx, ""), s.disableEventTriggers(ctx)); err != nil {
 			return err
 		}
 		hasFailback, subscriptionError := s.hasFailback(ctx)
@@ -226,14 +247,14 @@ func (s *session) finishFailback(ctx context.Context, quietPeriod time.Duration)
 	}
 	observe := func() (activity, error) { return s.observeTarget(ctx, sequences.targetNames) }
 	prepare := func(latest activity) error {
-		return writeSequences(ctx, s.source, sequences.sourceNames, latest.sequences)
+		return s.writeSourceSequences(ctx, sequences.sourceNames, latest.sequences)
 	}
 	if _, err := s.waitUntilQuiet(ctx, quietPeriod, observe, prepare); err != nil {
 		return err
 	}
 	// A failure or a kill ends this transaction, and so leaves the target writable.
 	return s.updateLockedState(ctx, func(next *state) error {
-		if err := s.createTargetFence(ctx); err != nil {
+		if err := s.createTargetFence(ctx, sequences.targetNames); err != nil {
 			return err
 		}
 		tables, err := s.listCurrentTables(ctx, false)

@@ -179,3 +179,22 @@ func TestRespelledValuesMayExceedStatementLimit(t *testing.T) {
 	f.target.MustRun(`INSERT INTO devices SELECT n, '(' || repeat(' ', 1 << 20) || n::text || ', 2)', E'{\t"a\\\\", b}', CASE n WHEN 1 THEN '[1,2]' END FROM generate_series(1, 17) n`)
 	require.NoError(t, Failback(f.ctx, f.options, 0))
 }
+
+func TestSubscriptionWithoutSlotIsDropped(t *testing.T) {
+	f := newFixture(t, smallSchema)
+	f.startFollowing()
+	// A killed cutover can leave this, since the slot and the subscription are not dropped atomically.
+	name := f.target.MustRun("SELECT replace(name, 'migration', 'failback') FROM ordex_migration.state")
+	f.source.MustRun(fmt.Sprintf("CREATE SUBSCRIPTION %[1]s CONNECTION '%[2]s' PUBLICATION %[1]s WITH (connect = false)", name, f.options.TargetDSNs[0]))
+	require.NoError(t, Cutover(f.ctx, f.options, 0, f.options.TargetDSNs[0]))
+	require.NoError(t, Failback(f.ctx, f.options, 0))
+}
+
+func TestMigrationMakesExistingObjectsWritable(t *testing.T) {
+	const schema = "CREATE TABLE items (id int PRIMARY KEY); CREATE SEQUENCE invoices;"
+	f := newFixture(t, schema+"INSERT INTO items VALUES (1); SELECT nextval('invoices')")
+	f.target.MustRun(schema + "ALTER TABLE items SET (read_only); ALTER SEQUENCE invoices SET (read_only)")
+	f.startFollowing()
+	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+	f.target.Expect("INSERT INTO items VALUES (nextval('invoices')) RETURNING id", "2\nINSERT 0 1")
+}

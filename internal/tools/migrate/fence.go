@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,7 +86,7 @@ func (s *session) listSharedTableNames(ctx context.Context) (names []string, err
 
 // createTargetFence makes the target refuse the writes that the source would no longer get. It runs in the caller's
 // transaction, whose locks exclude the writers until it ends.
-func (s *session) createTargetFence(ctx context.Context) error {
+func (s *session) createTargetFence(ctx context.Context, sequenceNames []string) error {
 	names, err := s.listSharedTableNames(ctx)
 	if err != nil || len(names) == 0 {
 		return err
@@ -99,6 +100,12 @@ func (s *session) createTargetFence(ctx context.Context) error {
 	for _, name := range names {
 		p.execute(ctx, "ALTER TABLE "+name+" SET (read_only)")
 	}
+	for _, name := range sequenceNames {
+		// A sequence of a table that is only in the target stays writable with it.
+		if refusal := p.tryStatement(ctx, "ALTER SEQUENCE "+name+" SET (read_only)", true); refusal != nil && !hasCode(refusal, pgerrcode.WrongObjectType) {
+			return refusal
+		}
+	}
 	return p.err
 }
 
@@ -108,13 +115,22 @@ func (s *session) dropTargetFence(ctx context.Context) error {
 	for _, t := range s.listCreatedTables() {
 		names = append(names, t.Name)
 	}
-	p := &prober{target: s.target, err: err}
+	sequences, sequenceError := s.listSequences(ctx)
+	p := &prober{target: s.target, err: cmp.Or(err, sequenceError)}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		if refusal := p.tryStatement(ctx, "ALTER TABLE IF EXISTS "+name+" RESET (read_only)", true); refusal != nil && !isVersionError(refusal) {
-			return refusal
-		}
+		p.resetReadOnly(ctx, "table", name)
+	}
+	for _, name := range sequences.targetNames {
+		p.resetReadOnly(ctx, "sequence", name)
 	}
 	return p.err
+}
+
+// resetReadOnly undoes createTargetFence for a table or a sequence.
+func (p *prober) resetReadOnly(ctx context.Context, kind, name string) {
+	if refusal := p.tryStatement(ctx, "ALTER "+kind+" IF EXISTS "+name+" RESET (read_only)", true); p.err == nil && !isVersionError(refusal) {
+		p.err = refusal
+	}
 }
 
 // isVersionError reports whether a target below cluster version 5, or of release 0.4, has refused an option.

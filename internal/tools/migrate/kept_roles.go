@@ -2,13 +2,15 @@ package migrate
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 )
 
 const (
 	// createKeptRoles follows the drop of the state. Its table has the roles that Start has created, and that Cancel could not drop.
-	createKeptRoles = "CREATE SCHEMA ordex_migration; CREATE TABLE ordex_migration.kept_roles (role_id bigint PRIMARY KEY)"
+	createKeptRoles     = "CREATE SCHEMA ordex_migration; CREATE TABLE ordex_migration.kept_roles (role_id bigint PRIMARY KEY)"
+	resetRoleStatements = `ALTER ROLE %[1]s NOLOGIN NOSUPERUSER PASSWORD NULL; ALTER ROLE %[1]s RESET ALL; REVOKE CREATE ON DATABASE ordex FROM %[1]s`
 	// hasKeptRolesQuery trusts only a superuser's schema.
 	hasKeptRolesQuery = `SELECT to_regclass('ordex_migration.kept_roles') IS NOT NULL
 		AND EXISTS (SELECT FROM pg_namespace JOIN pg_roles r ON r.oid = nspowner WHERE nspname = 'ordex_migration' AND rolsuper)`
@@ -53,7 +55,7 @@ func (s *session) resetKeptRoles(ctx context.Context) error {
 	names, err := queryValues[string](ctx, s.target, "SELECT oid::regrole::text FROM pg_roles JOIN ordex_migration.kept_roles ON role_id = oid::bigint WHERE rolname <> session_user")
 	p := &prober{target: s.target, err: err}
 	for _, name := range names {
-		p.execute(ctx, "ALTER ROLE "+name+" NOLOGIN NOSUPERUSER PASSWORD NULL")
+		p.execute(ctx, fmt.Sprintf(resetRoleStatements, name))
 	}
 	for _, role := range s.roles {
 		role.isKept = role.Kind == "role" && slices.Contains(names, role.Name)

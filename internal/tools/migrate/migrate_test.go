@@ -88,7 +88,8 @@ func TestApplicationIsMigratedDespiteRestartsAndLostCommits(t *testing.T) {
 	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
 	require.NoError(t, start.wait())
 	f.assertEqualResults(applicationQueries...)
-	f.source.MustRun("SET ordex.allow_writes = on")
+	assert.NoError(t, Start(f.ctx, f.options, false))
+	f.dropSourceFence()
 	f.assertEqualResults("INSERT INTO customers (email) VALUES ('next') RETURNING id", "INSERT INTO sales.orders DEFAULT VALUES RETURNING id, invoice, status",
 		"INSERT INTO events (kind) VALUES (1) RETURNING id", "DELETE FROM sales.orders WHERE id < 50", "TABLE sales.lines",
 		"SELECT col_description('customers'::regclass, 2), has_table_privilege('shop', 'a_report', 'SELECT'), has_table_privilege('shop', 'customers', 'SELECT')",
@@ -96,7 +97,6 @@ func TestApplicationIsMigratedDespiteRestartsAndLostCommits(t *testing.T) {
 	f.target.Expect("INSERT INTO versions VALUES ('3', -1)", "ERROR 23514")
 	f.source.Expect(`SELECT (SELECT count(*) FROM pg_replication_slots WHERE NOT temporary), (SELECT count(*) FROM pg_publication), relreplident
 		FROM pg_class WHERE relname = 'audit'`, "0|0|d")
-	assert.NoError(t, Start(f.ctx, f.options, false))
 	assert.ErrorContains(t, Cancel(f.ctx, f.options), "the cutover is complete")
 }
 

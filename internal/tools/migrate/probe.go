@@ -124,6 +124,9 @@ func (p *prober) createObjects(ctx context.Context, pending []*object) (ordered 
 				p.addFinding(SeverityError, o.String(), getMessage(refusal)+" in Ordex, but belongs to another object", "Rename or drop that in Ordex.")
 			case o.IsExisting:
 				p.addFinding(SeverityNote, o.String(), "it exists in Ordex, and keeps its definition", "Drop it in Ordex to get the definition of the source.")
+				if o.Kind == "table" || o.Kind == "sequence" {
+					p.resetReadOnly(ctx, o.Kind, o.Name)
+				}
 			case lacksDependency && !isLastPass:
 				postponed = append(postponed, o)
 				continue

@@ -115,3 +115,13 @@ func (w hookWriter) Write(data []byte) (int, error) {
 	}
 	return w.output.Write(data)
 }
+
+func TestStagingTableMayBePublished(t *testing.T) {
+	f := newFixture(t, "CREATE TABLE filler (body text); CREATE TABLE pages (id int PRIMARY KEY, position int UNIQUE DEFERRABLE); INSERT INTO pages VALUES (1, 1)")
+	f.target.MustRun("CREATE PUBLICATION everything FOR ALL TABLES")
+	f.startFollowing()
+	f.source.MustRun(fmt.Sprintf(`UPDATE pages SET position = 2; INSERT INTO filler SELECT repeat('x', 1 << 20) FROM generate_series(0, %d);
+		UPDATE pages SET position = 3`, maxBatchBytes>>20))
+	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+	f.assertEqualResults("TABLE pages")
+}

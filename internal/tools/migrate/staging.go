@@ -47,6 +47,8 @@ func createStagingTable(ctx context.Context, target *pgx.Conn, t *table) error {
 	}
 	p := &prober{target: target}
 	p.execute(ctx, "CREATE TABLE "+t.Name+" ("+strings.Join(definitions, ", ")+")")
+	// A publication of all tables would refuse its updates and deletions otherwise.
+	p.execute(ctx, "ALTER TABLE "+t.Name+" REPLICA IDENTITY FULL")
 	indexedNames := formatColumnNames(t.Columns[:len(t.Key)], "")
 	if t.Key == nil {
 		indexedNames = quoteName(t.IndexedColumn)

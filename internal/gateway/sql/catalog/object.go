@@ -50,6 +50,8 @@ type Object struct {
 	EnumMembers []types.EnumMember `json:"enum_members,omitempty"`
 	// IsInTable marks the sequence of an identity or serial column, which meta holds only as part of the table.
 	IsInTable bool `json:"-"`
+	// IsReadOnly is the option read_only of a sequence that no column owns, from cluster version 5 on.
+	IsReadOnly bool `json:"read_only,omitempty"`
 	// IsDropped marks what remains of a built-in object after DROP.
 	IsDropped bool `json:"dropped,omitempty"`
 }

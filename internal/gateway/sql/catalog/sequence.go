@@ -142,6 +142,16 @@ func (c *Catalog) FindOwningColumn(sequence *Object) (table *Table, position int
 	return table, sequence.Dependencies[0].Columns[0]
 }
 
+// CheckSequenceWritable refuses nextval and setval of a sequence with the option read_only, or whose table has it.
+func (c *Catalog) CheckSequenceWritable(sequence *Object) error {
+	if table, _ := c.FindOwningColumn(sequence); table != nil && table.IsReadOnly {
+		return table.CheckWritable()
+	} else if sequence.IsReadOnly {
+		return newReadOnlyError("sequence", sequence)
+	}
+	return nil
+}
+
 // ListSequences returns all sequences, with those inside tables.
 func (c *Catalog) ListSequences() []*Object {
 	sequences := append(c.ListObjects(KindSequence), filterEntries[*Object](slices.Collect(maps.Values(c.columnSequences)))...)

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 
@@ -279,10 +280,14 @@ func (t *Table) CheckVerified() error {
 // CheckWritable refuses a change of the rows of a table with the option read_only.
 func (t *Table) CheckWritable() error {
 	if t.IsReadOnly {
-		return sqlerror.Newf(pgerrcode.ReadOnlySQLTransaction, `table "%s" is read-only`, t.Name).
-			WithHint("After 'ordex migrate failback', write to PostgreSQL. ALTER TABLE " + FormatName(t) + " RESET (read_only) allows writes that stay in Ordex.")
+		return newReadOnlyError("table", t)
 	}
 	return nil
+}
+
+func newReadOnlyError(kind string, entry Entry) error {
+	return sqlerror.Newf(pgerrcode.ReadOnlySQLTransaction, `%s "%s" is read-only`, kind, entry.GetName()).
+		WithHint("After 'ordex migrate failback', write to PostgreSQL. ALTER " + strings.ToUpper(kind) + " " + FormatName(entry) + " RESET (read_only) allows writes that stay in Ordex.")
 }
 
 // ListKeyPositions returns the table positions of the declared key columns, in key order.

@@ -22,6 +22,10 @@ func (s *statement) alterTable(node *pg.AlterTableStmt) error {
 	if command := node.Cmds[0].GetAlterTableCmd(); command.Subtype == pg.AlterTableType_AT_ChangeOwner && len(node.Cmds) == 1 {
 		return s.getRoles().ChangeOwner(node.Objtype, wrapName(node.Relation, nil), command.Newowner, node.MissingOk)
 	}
+	if action := node.Cmds[0].GetAlterTableCmd().Subtype; node.Objtype == pg.ObjectType_OBJECT_SEQUENCE && len(node.Cmds) == 1 &&
+		(action == pg.AlterTableType_AT_SetRelOptions || action == pg.AlterTableType_AT_ResetRelOptions) {
+		return s.changeSequenceOptions(node)
+	}
 	if node.Objtype != pg.ObjectType_OBJECT_TABLE {
 		return sqlerror.NewUnsupported("ALTER " + syntaxtree.FormatEnumName(node.Objtype.String(), "OBJECT_"))
 	}

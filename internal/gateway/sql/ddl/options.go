@@ -34,6 +34,29 @@ func (s *statement) changeTableOptions(table *catalog.Table, command *pg.AlterTa
 	return s.checkVersion5("a read-only table")
 }
 
+// changeSequenceOptions runs ALTER SEQUENCE ... SET (...) or RESET (...). A sequence that a column owns follows its table, so it is only locked.
+func (s *statement) changeSequenceOptions(node *pg.AlterTableStmt) error {
+	entry, err := s.resolveEntry(catalog.KindSequence, wrapName(node.Relation, nil))
+	if err != nil {
+		return s.skipIfUndefined(err, node.MissingOk)
+	}
+	original := entry.(*catalog.Object)
+	isReadOnly, err := parseBooleanOption(node.Cmds[0].GetAlterTableCmd(), "sequence", "read_only")
+	if err != nil || isReadOnly == original.IsReadOnly {
+		return err
+	}
+	if table, _ := s.schema.FindOwningColumn(original); table != nil && isReadOnly {
+		if table.IsReadOnly {
+			return nil
+		}
+		return sqlerror.Newf(pgerrcode.WrongObjectType, `sequence "%s" follows the option read_only of table "%s"`, original.Name, table.Name)
+	}
+	next := original.Clone()
+	next.IsReadOnly = isReadOnly
+	s.replaceEntry(original, next)
+	return s.checkVersion5("a read-only sequence")
+}
+
 func (s *statement) checkVersion5(feature string) error {
 	if s.manager.client.Node.GetClusterVersion() < version.Correctness {
 		return newVersionError(feature, version.Correctness)

@@ -25,4 +25,6 @@ func TestOptionsOfFailbackWaitForVersion5(t *testing.T) {
 	client.MustRun("CREATE TABLE items (id int)")
 	client.Expect("CREATE PUBLICATION shop WITH (publish_new_columns)", "ERROR 55000")
 	client.Expect("ALTER TABLE items SET (read_only)", "ERROR 55000")
+	client.MustRun("CREATE SEQUENCE numbers")
+	client.Expect("ALTER SEQUENCE numbers SET (read_only)", "ERROR 55000")
 }

@@ -182,6 +182,15 @@ func (c *Cache) GetNextValue(ctx context.Context, reference *Reference) (int64, 
 	return value, nil
 }
 
+// CheckWritable refuses a sequence that is read-only in the gateway's newest catalog.
+func (c *Cache) CheckWritable(id uint32) error {
+	schema, err := c.decodeCatalog(c.client.Mirror.GetLatestView().Catalog)
+	if err != nil || schema.GetObject(id) == nil {
+		return err
+	}
+	return schema.CheckSequenceWritable(schema.GetObject(id))
+}
+
 // ReadCounter returns the next value of the counter of sequence, even if it was retired after the caller's snapshot.
 func ReadCounter(ctx context.Context, client *kv.Client, sequence *catalog.Sequence) (uint64, error) {
 	unused, err := client.ReserveCounter(ctx, sequence.GetCounterName(), 0)

@@ -109,6 +109,13 @@ func (h functionHost) CallSequenceFunction(name string, id uint32, arguments []t
 	if err := h.transaction.CheckWritable(name + "()"); err != nil {
 		return 0, err
 	}
+	schema, err := h.transaction.GetCatalog(h.getContext())
+	if err == nil {
+		err = schema.CheckSequenceWritable(target)
+	}
+	if err != nil {
+		return 0, err
+	}
 	if name == "setval" {
 		return arguments[0].Int(), h.assignSequence(target, arguments[0].Int(), len(arguments) == 1 || arguments[1].Bool())
 	}
@@ -116,6 +123,12 @@ func (h functionHost) CallSequenceFunction(name string, id uint32, arguments []t
 	value, err = h.engine.sequences.GetNextValue(h.getContext(), &reference)
 	if err != nil {
 		return 0, convertExhaustion(err, target.Name, &reference.Sequence)
+	}
+	// The snapshot may precede the option, and a value outlasts a rollback. A transaction that has changed the option has locked it.
+	if table, _ := schema.FindOwningColumn(target); !reference.MayBeUncommitted && (table == nil || !h.transaction.HasChangedTable(table)) {
+		if err := h.engine.sequences.CheckWritable(id); err != nil {
+			return 0, err
+		}
 	}
 	h.sequenceValues.lastID = id
 	h.sequenceValues.record(id, value)

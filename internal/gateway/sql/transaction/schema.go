@@ -88,6 +88,11 @@ func (t *Transaction) HasChangedSequence(id uint32) bool {
 	return t.schemaChanges != nil && t.schemaChanges.HasChangedSequence(id)
 }
 
+// HasChangedTable reports whether the transaction has changed the definition of table.
+func (t *Transaction) HasChangedTable(table *catalog.Table) bool {
+	return t.schemaChanges != nil && t.schemaChanges.HasChanged(table)
+}
+
 // AssignSequence runs setval. It takes effect at once or, if the transaction has itself altered the sequence, with the commit.
 func (t *Transaction) AssignSequence(ctx context.Context, target *catalog.Object, value int64, isCalled bool) error {
 	if err := t.LockSequence(ctx, target.ID); err != nil {

@@ -109,7 +109,7 @@ func (t *Transaction) UseTable(ctx context.Context, table *catalog.Table, use Ta
 		t.lockedTableIDs = appendUnique(t.lockedTableIDs, table.ID)
 	}
 	t.effects.written.tables = appendUnique(t.effects.written.tables, table)
-	if t.schemaChanges == nil || !t.schemaChanges.HasChanged(table) {
+	if !t.HasChangedTable(table) {
 		t.GetWrites().UseTable(table.ID, table.Version)
 	}
 	return nil

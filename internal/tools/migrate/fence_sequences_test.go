@@ -1,0 +1,101 @@
+package migrate
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
+)
+
+// dropSourceFence runs the statement that Cutover prints.
+func (f *fixture) dropSourceFence() {
+	f.source.MustRun("DROP SCHEMA " + f.target.MustRun("SELECT replace(name, 'migration', 'cutover') FROM ordex_migration.state") + " CASCADE")
+}
+
+func TestColumnSequencesOfSourceRepeatNoValueOfTarget(t *testing.T) {
+	const definitionsQuery = "SELECT sequencename, min_value, max_value, increment_by, cycle FROM pg_sequences ORDER BY 1"
+	const valuesQuery = "SELECT nextval('items_id_seq'), nextval('items_line_seq'), nextval('items_rank_seq'), nextval('items_slot_seq')"
+	for name, hasFailback := range map[string]bool{"drop": false, "failback": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, `CREATE TABLE items (id serial PRIMARY KEY, line bigint GENERATED ALWAYS AS IDENTITY, rank smallint GENERATED ALWAYS AS IDENTITY (INCREMENT -1),
+				slot int GENERATED ALWAYS AS IDENTITY (CYCLE)); SELECT nextval('items_id_seq')`)
+			definitions, failbackDSN := f.source.MustRun(definitionsQuery), ""
+			if hasFailback {
+				failbackDSN = f.options.TargetDSNs[0]
+			}
+			f.startFollowing()
+			require.NoError(t, Cutover(f.ctx, f.options, 0, failbackDSN))
+			f.source.Expect(valuesQuery, "-2147483648|-9223372036854775808|32767|-2147483648")
+			f.target.Expect(valuesQuery, "2|1|-1|1")
+			if hasFailback {
+				require.NoError(t, Failback(f.ctx, f.options, 0))
+				f.source.Expect(valuesQuery, "3|2|-2|2")
+			} else {
+				f.dropSourceFence()
+				f.source.Expect(valuesQuery, "2|1|-1|1")
+			}
+			f.source.Expect(definitionsQuery, definitions)
+		})
+	}
+}
+
+func TestFailedFailbackKeepsSequencesOfSourceFenced(t *testing.T) {
+	f := newFixture(t, "CREATE TABLE items (id serial PRIMARY KEY); CREATE SEQUENCE invoices")
+	f.cutOverWithFailback()
+	f.source.MustRun("SET LOCAL ordex.allow_writes = on; INSERT INTO items VALUES (1)")
+	require.ErrorContains(t, Failback(f.ctx, f.options, 0), "no copy of Ordex")
+	f.source.Expect("SELECT nextval('items_id_seq') < 0", "t")
+	f.source.Expect("SELECT nextval('invoices')", "ERROR 2200H")
+	f.target.Expect("SELECT nextval('items_id_seq'), nextval('invoices')", "1|1")
+}
+
+func TestCutoverNamesTransactionThatUsesSequence(t *testing.T) {
+	f := newFixture(t, smallSchema+"; CREATE SEQUENCE invoices")
+	f.startFollowing()
+	client := sqltest.Connect(t, f.options.SourceDSN)
+	client.MustRun("BEGIN; SELECT nextval('invoices')")
+	options := withHook(f.options, "Waiting for the application to stop writing: the processes", func() {
+		assert.Equal(t, "2", client.Run("SELECT nextval('invoices')"))
+		client.Run("COMMIT")
+	})
+	require.NoError(t, Cutover(f.ctx, options, 0, ""))
+	f.target.Expect("SELECT nextval('invoices')", "3")
+}
+
+func TestEventTriggersOfSourceDoNotStopCutover(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE changes (id serial PRIMARY KEY, number bigint); CREATE SEQUENCE numbers;
+		CREATE FUNCTION log_change() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO public.changes (number) VALUES (nextval('public.numbers')); END $$;
+		CREATE EVENT TRIGGER log_change ON ddl_command_end EXECUTE FUNCTION log_change()`)
+	f.cutOverWithFailback()
+	f.source.MustRun("SET LOCAL ordex.allow_writes = on; ALTER TABLE changes ADD note text; DELETE FROM changes WHERE id < 0")
+	f.target.MustRun("ALTER TABLE changes ADD note text")
+	require.NoError(t, Failback(f.ctx, f.options, 0))
+	f.assertEqualResults("TABLE changes")
+}
+
+func TestTargetRefusesNextvalAfterFailback(t *testing.T) {
+	f := newFixture(t, "CREATE TABLE items (id serial PRIMARY KEY, line int GENERATED ALWAYS AS IDENTITY); CREATE SEQUENCE invoices")
+	f.target.MustRun("CREATE SEQUENCE invoices; CREATE SEQUENCE drafts")
+	f.cutOverWithFailback()
+	names := []string{"items_id_seq", "items_line_seq", "invoices"}
+	earlierClient := sqltest.Connect(t, f.options.TargetDSNs[0])
+	earlierClient.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE items")
+	waitingClient, waitingResult := sqltest.Connect(t, f.options.TargetDSNs[0]), make(chan string, 1)
+	options := withHook(f.options, "Compared public.items", func() {
+		go func() { waitingResult <- waitingClient.Run("SELECT nextval('items_id_seq')") }()
+		f.target.WaitUntil("SELECT count(*) FROM pg_locks WHERE NOT granted", "1")
+	})
+	require.NoError(t, Failback(f.ctx, options, 0))
+	assert.Contains(t, <-waitingResult, "ERROR 25006")
+	assert.Regexp(t, "ERROR (25006|40001)", earlierClient.Run("SELECT nextval('invoices')"))
+	earlierClient.MustRun("ROLLBACK")
+	for _, name := range names {
+		f.target.Expect("SELECT nextval('"+name+"')", "ERROR 25006")
+		f.source.Expect("SELECT nextval('"+name+"')", "1")
+	}
+	f.target.MustRun("SELECT nextval('drafts')")
+	require.NoError(t, Cancel(f.ctx, f.options))
+	f.target.MustRun("SELECT nextval('invoices')")
+}
