@@ -13,5 +13,5 @@
 - **Cost:** A claim that skips one of its first rows makes a second call to the store, and the first examines the whole batch (not timed).
 - **A third holder:** With all clients and faults, 1 of 5,029 scans still skipped a job, beside a stalled connection. By the history's times, a request that was repeated
   had released its locks, and lost the job to a later statement. Such a request, and one that meets a move, now keeps its result (`RepeatedRequestKeepsItsKeys`).
-- **Open:** Beyond 16,384 locks of a transaction, locks are logged, and an undo removes only the last prepares. So a repeated request still releases all its locks, and a restart
-  keeps a row that it no longer finds (`skip_locked_keeps_unreturned_row_after_many_locks.py` in testing/knownbugs). Left to try: a further restart that releases the statement's locks.
+- **Logged locks:** A restart [kept the rows](restarted-claim-keeps-logged-locks.md) that it no longer returned, if their locks were logged.
+- **Limit:** Beyond 16,384 locks of a transaction, a repeated request releases its locks and asks for the same keys again.

@@ -46,6 +46,9 @@ var ErrRestartStatement = errors.New("kv: the statement must be restarted")
 
 var errLockTablesFull = errors.New("kv: the store has no memory for unlogged locks")
 
+// errUnusedClaims asks for a restart that releases the locks of the statement, which include rows that it has not returned.
+var errUnusedClaims = fmt.Errorf("%w to release the rows of its earlier attempts", ErrRestartStatement)
+
 // errDeadlockVictim asks for a restart that releases the locks of the statement.
 var errDeadlockVictim = fmt.Errorf("%w to end a deadlock", ErrRestartStatement)
 

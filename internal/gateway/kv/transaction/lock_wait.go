@@ -62,11 +62,7 @@ type statementWaits struct {
 	hasRestartedEarly bool
 	// hasMissedRows reports a restart by CheckShortResult.
 	hasMissedRows bool
-	// earlierClaims are those of the previous attempt, whose locks the statement still holds.
-	earlierClaims claimedKeys
-	// earlierSequence is the last one of the attempts that were undone with their locks kept, or that of a LockAvailable request with unreported locks.
-	earlierSequence uint32
-	hasUnusedClaims bool
+	claimHistory
 }
 
 func (w *statementWaits) getStartTime() int64 {

@@ -3,6 +3,7 @@ package transaction
 import (
 	"bytes"
 	"context"
+	"hash/maphash"
 	"slices"
 	"time"
 
@@ -39,6 +40,29 @@ type claimedKeys struct {
 	keys [][]byte
 	// callCount is the number of calls that have returned some. keys are those of the last.
 	callCount int
+	// digest is the sum of the hashes of the keys of all calls.
+	digest uint64
+}
+
+// claimHistory lasts until a statement ends, or restarts without its locks.
+type claimHistory struct {
+	// claimStart is the start of the statement at its first LockAvailable, or nil.
+	claimStart *Savepoint
+	// earlierClaims are those of the previous attempt, whose locks the statement still holds.
+	earlierClaims claimedKeys
+	// earlierSequence is the last one of the attempts that were undone with their locks kept, or that of a LockAvailable request with unreported locks.
+	earlierSequence uint32
+	// hasEarlierIntents reports that the statement has sent a prepare up to earlierSequence.
+	hasEarlierIntents bool
+	hasUnusedClaims   bool
+}
+
+func (c *claimedKeys) addCall(keys [][]byte) {
+	c.keys = keys
+	c.callCount++
+	for _, key := range keys {
+		c.digest += maphash.Bytes(digestSeed, key)
+	}
 }
 
 // LockAvailable locks the first maxCount of keys that are available, without waiting for any, and returns
@@ -52,6 +76,10 @@ func (t *Transaction) LockAvailable(ctx context.Context, keys [][]byte, mode sto
 	}
 	// A statement that can restart skips the keys with a version above its read timestamp.
 	statement := t.statement
+	if t.waiter.claimStart == nil {
+		start := statement.start
+		t.waiter.claimStart = &start
+	}
 	if statement.restartsOnConflict() && !t.skipsChangedKeys() && len(keys) > 0 {
 		statement.readTimestamp, err = t.client.getLatestTimestamp(ctx)
 		if err != nil {
@@ -73,7 +101,7 @@ func (t *Transaction) LockAvailable(ctx context.Context, keys [][]byte, mode sto
 		}
 	}
 	if slices.Sort(indexes); len(indexes) > 0 {
-		t.statement.claims = claimedKeys{keys: selectKeys(keys, indexes), callCount: t.statement.claims.callCount + 1}
+		t.statement.claims.addCall(selectKeys(keys, indexes))
 	}
 	if t.usesLockTables || statement.readTimestamp > t.statement.readTimestamp {
 		// These locks are held already. The end of the statement has them logged, after a search for versions above the snapshot if that is due.
@@ -110,22 +138,38 @@ func (c claimedKeys) contains(key []byte) bool {
 	return slices.ContainsFunc(c.keys, func(other []byte) bool { return bytes.Equal(key, other) })
 }
 
-// recordClaims follows each attempt. It notes whether the statement may hold keys that an earlier one has claimed and this one has not.
-func (t *Transaction) recordClaims() {
-	w, claims := &t.waiter, t.statement.claims
-	if w.earlierClaims.callCount > 1 || slices.ContainsFunc(w.earlierClaims.keys, func(key []byte) bool { return !claims.contains(key) }) {
-		w.hasUnusedClaims = true
-	}
-	w.earlierClaims = claims
+// mayOmit reports whether earlier may have a key that c lacks.
+func (c claimedKeys) mayOmit(earlier claimedKeys) bool {
+	return c.digest != earlier.digest && (earlier.callCount > 1 || slices.ContainsFunc(earlier.keys, func(key []byte) bool { return !c.contains(key) }))
 }
 
-// releaseUnusedClaims follows the last attempt, which has taken all of its locks under sequences above earlierSequence.
+// recordClaims follows each attempt. It notes whether the statement may hold keys that an earlier one has claimed and this one has not.
+func (t *Transaction) recordClaims() {
+	w := &t.waiter
+	w.hasUnusedClaims = w.hasUnusedClaims || t.statement.claims.mayOmit(w.earlierClaims)
+	w.earlierClaims = t.statement.claims
+}
+
+// recordEarlierIntents must accompany each change of earlierSequence.
+func (t *Transaction) recordEarlierIntents() {
+	t.waiter.hasEarlierIntents = t.waiter.hasEarlierIntents || t.statement.flushedKeyCount > 0
+}
+
+// releaseUnusedClaims follows the last attempt, which has taken all of its locks under sequences above earlierSequence. An undo removes
+// only the last prepares. So if one is among the earlier sequences, it returns errUnusedClaims, whose restart releases all.
 func (t *Transaction) releaseUnusedClaims(ctx context.Context) error {
-	if t.recordClaims(); !t.waiter.hasUnusedClaims || t.waiter.earlierSequence == 0 {
+	w := &t.waiter
+	if t.recordClaims(); !w.hasUnusedClaims || w.earlierSequence == 0 {
 		return nil
 	}
-	after, through := t.statement.start.sequence, t.waiter.earlierSequence
-	t.waiter.recordRelease(after, through)
+	after, through := w.claimStart.sequence, w.earlierSequence
+	// LogDeferredWrites moves the start of the statement behind its prepare.
+	if hasIntents := w.hasEarlierIntents || t.statement.start.sequence > after; !hasIntents {
+		// Meta finds no deadlock through a lock of these sequences any more.
+		w.recordRelease(after, through)
+	} else if t.statement.IsRestartable {
+		return errUnusedClaims
+	}
 	return t.sendUndo(ctx, t.groups.listLocksAfter(after), after, through, false)
 }
 
@@ -170,6 +214,9 @@ func (c *Client) getLatestTimestamp(ctx context.Context) (uint64, error) {
 func (t *Transaction) tryLocks(ctx context.Context, search *lockSearch, keys [][]byte, maxCount int) error {
 	candidates, ranks, maxCount := listCandidates(keys, maxCount, search.isLocked)
 	f := &flush{transaction: t, statement: search.statement, sequence: t.takeSequence(), isUnlogged: t.mayAcquire(maxCount)}
+	if !f.isUnlogged {
+		t.statement.flushedKeyCount += maxCount
+	}
 	requests, err := f.buildLockRequests(search, candidates, ranks, maxCount)
 	if err == nil {
 		err = f.sendRequests(ctx, requests)
@@ -217,6 +264,7 @@ func (t *Transaction) tryLocks(ctx context.Context, search *lockSearch, keys [][
 	if hasUnreportedLocks {
 		// The end of the statement locks its keys again, and then releases all locks up to here.
 		t.checkedLocks, t.waiter.hasUnusedClaims, t.waiter.earlierSequence = writeBuffer{}, true, f.sequence
+		t.recordEarlierIntents()
 	}
 	return nil
 }

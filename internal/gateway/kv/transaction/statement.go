@@ -183,11 +183,15 @@ func (t *Transaction) sendStatement(ctx context.Context, referencedKeys [][]byte
 // then takes a new snapshot, if it may, and runs the statement again.
 func (t *Transaction) RestartStatement(ctx context.Context) error {
 	statementRestarts.Inc()
+	if errors.Is(t.err, errUnusedClaims) {
+		return t.releaseStatement(ctx)
+	}
 	if t.statement.isRowUnqualified {
 		t.waitForLeadersRow(ctx)
 	}
 	t.restartCount++
 	t.recordClaims()
+	t.recordEarlierIntents()
 	if t.waiter.deadlocked == nil && t.reuse.isComplete {
 		t.restartWithoutUndo()
 		return nil
@@ -196,12 +200,19 @@ func (t *Transaction) RestartStatement(ctx context.Context) error {
 		t.startUndo(t.statement.start, true)
 		return nil
 	}
-	t.waiter.earlierClaims = claimedKeys{}
-	t.startUndo(t.statement.start, false)
-	if err := t.waitForTasks(ctx, 0); err != nil {
+	if err := t.releaseStatement(ctx); err != nil {
 		return err
 	}
 	err := t.yieldToCycle(ctx)
 	t.waiter.countDeadlockRestart(t.statement.flushedKeyCount)
 	return t.Fail(err)
+}
+
+// releaseStatement undoes the writes of all attempts of the statement, and releases their locks.
+func (t *Transaction) releaseStatement(ctx context.Context) error {
+	t.startUndo(*cmp.Or(t.waiter.claimStart, &t.statement.start), false)
+	if t.waitForTasks(ctx, 0) == nil {
+		t.waiter.claimHistory = claimHistory{}
+	}
+	return t.err
 }

@@ -1,6 +1,7 @@
 package transaction_test
 
 import (
+	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
@@ -68,4 +69,47 @@ func TestEachTaskIsClaimedOnce(t *testing.T) {
 	}
 	workers.Wait()
 	client.Expect("SELECT count(*), sum(claim_count) FROM tasks WHERE state = 'running'", "900|900")
+}
+
+// A restarted claim prefers newer jobs. Most cases have logged the locks of its first attempt, or earlier writes after those locks.
+func TestRestartedClaimKeepsOnlyTheJobsThatItReturns(t *testing.T) {
+	t.Parallel()
+	dsns := sqltest.StartCluster(t).DSNs
+	c := clientPair{sqltest.Connect(t, dsns[0]), sqltest.Connect(t, dsns[1]), sqltest.Connect(t, dsns[1]), t, dsns[1]}
+	c.first.MustRun("CREATE TABLE jobs (id int PRIMARY KEY); CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items SELECT generate_series(1, 17000)")
+	for _, test := range []struct {
+		earlierStatements       string
+		limit, insertedRowCount int
+	}{
+		{"SELECT", 2, 0},
+		{"SELECT", 1500, 0},
+		{"INSERT INTO items SELECT generate_series(-1023, -1)", 2, 1023},
+		{"SELECT FROM items FOR UPDATE SKIP LOCKED; INSERT INTO items VALUES (-1)", 2, 1},
+		{"CREATE TABLE notes (id int)", 2, 0},
+	} {
+		c.first.MustRun(fmt.Sprintf("DELETE FROM jobs; DELETE FROM items WHERE id < 0; INSERT INTO jobs SELECT generate_series(1, %d); SELECT pg_advisory_lock(1)", test.limit))
+		c.second.MustRun("BEGIN; " + test.earlierStatements)
+		claim := fmt.Sprintf("SELECT count(*), max(id) < 0 FROM (SELECT id FROM jobs WHERE (SELECT pg_advisory_xact_lock(1)::text) = '' ORDER BY id LIMIT %d FOR UPDATE SKIP LOCKED) claimed", test.limit)
+		c.expectAfterWait(c.second, claim, fmt.Sprint(test.limit, "|t"), func() {
+			c.first.MustRun("DELETE FROM jobs WHERE id = 1; INSERT INTO jobs SELECT generate_series(-2000, -1)")
+			c.first.MustRun("SELECT pg_advisory_unlock(1)")
+		})
+		c.first.Expect("SELECT count(*) FROM (SELECT FROM jobs FOR UPDATE SKIP LOCKED) available", "1999")
+		c.second.MustRun("COMMIT")
+		c.first.Expect("SELECT count(*) FROM items WHERE id < 0", fmt.Sprint(test.insertedRowCount))
+	}
+}
+
+func TestDeadlockOverAJobOfARestartedClaimIsDetected(t *testing.T) {
+	t.Parallel()
+	dsns := sqltest.StartCluster(t).DSNs
+	c := clientPair{sqltest.Connect(t, dsns[0]), sqltest.Connect(t, dsns[1]), sqltest.Connect(t, dsns[1]), t, dsns[1]}
+	c.first.MustRun("CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs SELECT generate_series(1, 1600); SELECT pg_advisory_lock(1)")
+	const claim = "BEGIN; SELECT count(*) FROM (SELECT FROM jobs WHERE (SELECT pg_advisory_xact_lock(1)::text) = '' ORDER BY id LIMIT 1500 FOR UPDATE SKIP LOCKED) claimed"
+	c.expectAfterWait(c.second, claim, "BEGIN\n1500", func() {
+		c.first.MustRun("DELETE FROM jobs WHERE id = 1")
+		c.first.MustRun("SELECT pg_advisory_unlock(1)")
+	})
+	c.first.MustRun("SET lock_timeout = '20s'; BEGIN; DELETE FROM jobs WHERE id = 1600")
+	c.expectAfterWait(c.second, "DELETE FROM jobs WHERE id = 1600", "DELETE 1", func() { c.first.Expect("DELETE FROM jobs WHERE id = 5", "ERROR 40P01") })
 }
