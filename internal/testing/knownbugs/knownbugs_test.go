@@ -43,7 +43,8 @@ func TestKnownBugsStillShow(t *testing.T) {
 	require.NoError(t, err)
 	environment := append(os.Environ(), "PYTHONPATH=testdata", "ORDEX_POSTGRES_BIN="+postgresDirectory,
 		"ORDEX="+clustertest.BuildBinary(t), "ORDEX_RELEASED="+clustertest.BuildRelease(t, clustertest.Version1Commit),
-		"ORDEX_OLD="+clustertest.BuildRelease(t, clustertest.Version2Commit), "ORDEX_PREVIOUS="+clustertest.BuildRelease(t, clustertest.Version4Commit))
+		"ORDEX_OLD="+clustertest.BuildRelease(t, clustertest.Version2Commit), "ORDEX_VERSION_3="+clustertest.BuildRelease(t, clustertest.Version3Commit),
+		"ORDEX_PREVIOUS="+clustertest.BuildRelease(t, clustertest.Version4Commit))
 	paths, err := filepath.Glob("testdata/*/*.py")
 	require.NoError(t, err)
 	for _, path := range paths {

@@ -77,7 +77,12 @@ func TestGatewaysOfBothReleasesShareDefinitions(t *testing.T) {
 
 	c.restartInTurn(c.newBinary, slices.Concat(c.Gateways[1:], c.Stores, c.Metas)...)
 	runCommand(t, c.DataDirectory, c.newBinary, "admin", "upgrade", "--data-dir", ".")
-	clients[0].WaitUntil(renameLabels, "ALTER TYPE\nALTER TYPE")
+	// The gateways store the bound definitions meanwhile, in one concurrent schema change.
+	if output := clients[0].Run(renameLabels); output != "ALTER TYPE\nALTER TYPE" {
+		require.Contains(t, output, "ERROR 40001")
+		c.waitUntilDefinitionsAreStored()
+		clients[0].MustRun(renameLabels)
+	}
 	checkSchemas(clients[0], "new")
 	c.waitUntilDefinitionsAreStored()
 	c.restartWithNewBinary()
