@@ -74,7 +74,11 @@ func (t *Transaction) rankOwnDuplicate(err, duplicate error) error {
 func (t *Transaction) chooseError(ctx context.Context, err error, duplicate *KeyExistsError) error {
 	other, isDuplicate := errors.AsType[*KeyExistsError](err)
 	if duplicate != nil && !t.hasConflict.Load() && (err == nil || isDuplicate && bytes.Compare(duplicate.Key, other.Key) < 0) {
-		return cmp.Or(t.confirmDeferredWrites(ctx), error(duplicate))
+		err, isDuplicate = duplicate, true
+	}
+	// A lost lock outranks both: its next holder may have inserted the key.
+	if isDuplicate && len(t.deferred.writes) > 0 {
+		return cmp.Or(t.confirmDeferredWrites(ctx), err)
 	}
 	return err
 }

@@ -49,6 +49,7 @@ func TestDeferredWrites(t *testing.T) {
 	t.Run("EndedHolderCausesNoLockOfALaterKey", f.testEndedHolder)
 	t.Run("LostLocksFailTheCommit", f.testLostLocks)
 	t.Run("WriteWithoutItsLockGivesNoAnswer", f.testWriteWithLostLock)
+	t.Run("LostLockOutranksADuplicateInAnotherGroup", f.testDuplicateAfterLostLock)
 	t.Run("UpdateWithoutResultPreparesNothing", f.testUpdateWithoutResult)
 	t.Run("LostLockOfMovedKeyFailsTheCommit", f.testLostLockOfMovedKey)
 	t.Run("MoveWaitsForLocks", f.testMoveWaitsForLocks)
@@ -527,6 +528,17 @@ func (f writeFixture) testWriteWithLostLock(t *testing.T) {
 		require.NoError(t, reader.Begin(t.Context()))
 		kvtest.RequireCode(t, pgerrcode.SerializationFailure, useWrite(reader, writes, key))
 	}
+}
+
+func (f writeFixture) testDuplicateAfterLostLock(t *testing.T) {
+	counter, invoice := f.createRows(t)
+	writes := f.client.BeginTransaction(kvtest.BeginReader(t, f.client))
+	writes.Put(counter, []byte("next"))
+	require.NoError(t, writes.EndStatement(t.Context()))
+	writes.LoseLocks(t, counter)
+	writes.BeginStatement(readCommitted)
+	writes.Insert(invoice, []byte("new"))
+	kvtest.RequireCode(t, pgerrcode.SerializationFailure, writes.EndStatement(t.Context()))
 }
 
 func (f writeFixture) testUpdateWithoutResult(t *testing.T) {
