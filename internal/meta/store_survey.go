@@ -176,6 +176,14 @@ func (s *storeSurvey) addUnreportedGroups(holders map[uint32][]uint32, topology 
 	return records
 }
 
+// mayLackMovedKeys reports whether replicas is a single one, which can have missed a lost move, while a source of that move can
+// continue from other stores. A source that is silent or has restarted cannot name its destinations.
+func (s *storeSurvey) mayLackMovedKeys(replicas []replication.Response, holders map[uint32][]uint32) bool {
+	return len(replicas) == 1 && slices.ContainsFunc(slices.Collect(maps.Values(holders)), func(storeIDs []uint32) bool {
+		return !slices.Contains(storeIDs, replicas[0].Node.ID)
+	})
+}
+
 // buildCommand closes every group, with a record that its replicas accept.
 func (s *storeSurvey) buildCommand(ctx context.Context) *metapb.BeginRecoveryCommand {
 	reportingIDs := s.listReportingStoreIDs()
@@ -194,6 +202,10 @@ func (s *storeSurvey) buildCommand(ctx context.Context) *metapb.BeginRecoveryCom
 			var applied *storepb.InspectReply
 			if len(found.Replicas) > 0 {
 				applied = s.inspectReplica(ctx, found.Replicas[0].Node.Address, groupID)
+				if !found.IsComplete && found.Position == position && !slices.Contains(dropped.GroupIds, groupID) && s.mayLackMovedKeys(found.Replicas, holders) {
+					last := found.Replicas[0].State.GetLast()
+					position = replication.Position{Term: last.GetTerm(), Index: last.GetIndex() + 1}
+				}
 			} else if slices.Contains(dropped.GroupIds, groupID) {
 				// It owned no key in the end, so it continues as an empty group, with the ranges that the search finds empty.
 				position, storeIDs = replication.Position{}, nil
