@@ -37,6 +37,8 @@ type historyWatch struct {
 	stop context.CancelCauseFunc
 	// isConfirmed is false while too few stores have answered. The leader then logs no request of a client, and collects no garbage.
 	isConfirmed atomic.Bool
+	// startTimestamp is meta's at the election. A store gets a later one only once isConfirmed is true.
+	startTimestamp uint64
 	// done is closed once no store is asked any more.
 	done chan struct{}
 }
@@ -45,8 +47,9 @@ type historyWatch struct {
 // or after historyCheckTimeout, and then goes on asking until they have.
 func (s *server) watchHistory(ctx context.Context) (context.Context, *historyWatch) {
 	ctx, stop := context.WithCancelCause(ctx)
-	watch := &historyWatch{server: s, stop: stop, done: make(chan struct{})}
-	watch.isConfirmed.Store(s.machine.GetClusterVersion() < version.Sale)
+	watch := &historyWatch{server: s, stop: stop, startTimestamp: s.machine.GetView().Timestamp, done: make(chan struct{})}
+	// 'ordex admin recover' needs commits while groups are closed, and may have found no majority of any.
+	watch.isConfirmed.Store(s.machine.GetClusterVersion() < version.Sale || len(s.machine.GetRecovery().GetSurvivors()) > 0)
 	go func() {
 		defer close(watch.done)
 		watch.askStores(ctx)
@@ -58,14 +61,22 @@ func (s *server) watchHistory(ctx context.Context) (context.Context, *historyWat
 	return ctx, watch
 }
 
+// getTimestampLimit returns the highest timestamp that a store of this history can have seen.
+func (w *historyWatch) getTimestampLimit() uint64 {
+	if w.isConfirmed.Load() {
+		return w.machine.GetView().Timestamp
+	}
+	return w.startTimestamp
+}
+
 // checkTimestamp reports whether meta has a timestamp that a store has seen, and stops the leader if it has lost that.
 func (w *historyWatch) checkTimestamp(ctx context.Context, seen uint64) bool {
-	if seen <= w.machine.GetView().Timestamp {
+	if seen <= w.getTimestampLimit() {
 		return true
 	}
 	// A deposed leader is behind too.
 	_, err := w.replica.ReadIndex(ctx)
-	own := w.machine.GetView().Timestamp
+	own := w.getTimestampLimit()
 	if err == nil && seen > own {
 		w.stop(fmt.Errorf("%w (a store has seen timestamp %d, and meta only %d)", errDiscardedHistory, seen, own))
 	}
@@ -79,7 +90,12 @@ func (w *historyWatch) checkReply(ctx context.Context, reply *storepb.InspectRep
 		w.stop(fmt.Errorf("%w (a store follows the meta members %v)", errCopiedCluster, addresses))
 		return false
 	}
-	return reply != nil && w.checkTimestamp(ctx, reply.DroppedGroups.GetTimestamp())
+	isAccepted := reply != nil && w.checkTimestamp(ctx, max(reply.DroppedGroups.GetTimestamp(), reply.ConfirmedTimestamp))
+	if isAccepted && reply.ConfirmedTimestamp != 0 {
+		// The previous leader was serving seconds ago, which is too recent for a recovery in between.
+		w.isConfirmed.Store(true)
+	}
+	return isAccepted
 }
 
 // askStores returns once most stores have answered. A majority of any group confirms the history: no row can be committed with
@@ -117,6 +133,9 @@ func (w *historyWatch) askStores(ctx context.Context) {
 			}
 		}
 		groups := topology.ListGroups()
+		if ctx.Err() != nil {
+			return
+		}
 		if len(groups) == 0 || hasMajority(storeIDs) {
 			w.isConfirmed.Store(true)
 			return
@@ -137,6 +156,12 @@ func (w *historyWatch) askStores(ctx context.Context) {
 
 // registerCurrentStore keeps a store that has restarted from serving an outdated meta.
 func (l *leader) registerCurrentStore(ctx context.Context, request *metapb.RegisterStoreRequest) (*metapb.RegisterStoreReply, error) {
+	if request.SeenTimestamp > l.history.getTimestampLimit() {
+		// The timestamp of a store from a copy of the cluster proves nothing.
+		if err := l.checkDuplicateStore(ctx, request); err != nil {
+			return nil, err
+		}
+	}
 	if !l.history.checkTimestamp(ctx, request.SeenTimestamp) {
 		return nil, metapb.ErrRetry
 	}

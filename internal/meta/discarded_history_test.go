@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 )
 
@@ -41,4 +42,33 @@ func TestCopyOfMetaServesNothingWhileItsStoresFollowTheOriginal(t *testing.T) {
 
 	c.inspection.Store(nil)
 	require.NoError(t, c.reserveCounter(testTimeout))
+}
+
+func TestOneStoreConfirmsTheSuccessorOfAConfirmedLeader(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, Config{})
+	topology, err := c.newClient().GetTopology(c.newContext())
+	require.NoError(t, err)
+	c.stopStores()
+	c.inspection.Store(&storepb.InspectReply{ConfirmedTimestamp: 1})
+	c.startStore(topology.Stores[0].Address)
+	c.restartMember(0, false)
+	require.NoError(t, c.reserveCounter(testTimeout))
+}
+
+func TestOwnTimestampsOfAnUnconfirmedLeaderDoNotOvertakeAStore(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, Config{})
+	c.stopStores()
+	c.restartMember(0, false)
+	client, address := c.newClient(), reserveAddresses(t, 1)[0]
+	_, err := client.RegisterStore(c.newContext(), &metapb.RegisterStoreRequest{DiskId: 10, Address: address})
+	require.NoError(t, err)
+	status, err := client.GetClusterStatus(c.newContext())
+	require.NoError(t, err)
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err = client.RegisterStore(ctx, &metapb.RegisterStoreRequest{DiskId: 10, Address: address, SeenTimestamp: status.Timestamp})
+	require.Error(t, err)
 }

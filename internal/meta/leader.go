@@ -11,10 +11,12 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/meta/lockqueue"
 	"ordex.invalid/ordex.git/internal/meta/ranges"
 	"ordex.invalid/ordex.git/internal/meta/state"
+	"ordex.invalid/ordex.git/internal/replication"
 )
 
 // leader is the state of one period of leadership.
@@ -70,6 +72,10 @@ func (s *server) lead(ctx context.Context) error {
 		slog.Error("cannot lead meta", "error", err)
 		s.historyError.Store(&err)
 		defer s.historyError.Store(nil)
+		// A leader that has served clients has commits of its own.
+		if !history.isConfirmed.Load() && s.machine.GetClusterVersion() >= version.Correctness {
+			replication.NewCoordinator(s.node).MarkOutdated(context.WithoutCancel(ctx), s.replica)
+		}
 		<-ctx.Done()
 	case errors.Is(err, errCopiedCluster):
 		slog.Error("cannot lead meta", "error", err)

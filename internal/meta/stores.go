@@ -109,18 +109,25 @@ func (t *storeTracker) getGroupReport(groupID uint32) *metapb.GroupReport {
 	return t.groups[groupID]
 }
 
-// registerStore refuses a second process with a store's ID while the first answers (I23).
-func (s *server) registerStore(ctx context.Context, request *metapb.RegisterStoreRequest) (*metapb.RegisterStoreReply, error) {
-	if err := s.checkStoreHistory(ctx, request); err != nil {
-		return nil, err
-	}
+// checkDuplicateStore refuses a second process with a store's ID while the first answers (I23).
+func (s *server) checkDuplicateStore(ctx context.Context, request *metapb.RegisterStoreRequest) error {
 	for _, store := range s.machine.GetView().Topology.ListStores() {
 		if store.DiskId != request.DiskId || store.Address == request.Address {
 			continue
 		}
 		if replication.NewCoordinator(s.node).IsRunning(ctx, replication.Node{ID: store.Id, Address: store.Address}) {
-			return nil, fmt.Errorf("store %d is already running at %s, with a copy of this data directory", store.Id, store.Address)
+			return fmt.Errorf("store %d is already running at %s, with a copy of this data directory", store.Id, store.Address)
 		}
+	}
+	return nil
+}
+
+func (s *server) registerStore(ctx context.Context, request *metapb.RegisterStoreRequest) (*metapb.RegisterStoreReply, error) {
+	if err := s.checkStoreHistory(ctx, request); err != nil {
+		return nil, err
+	}
+	if err := s.checkDuplicateStore(ctx, request); err != nil {
+		return nil, err
 	}
 	reply := &metapb.RegisterStoreReply{}
 	err := s.propose(ctx, metapb.MethodRegisterStore, request, reply)
@@ -163,13 +170,15 @@ func (l *leader) recordHeartbeat(_ context.Context, request *metapb.HeartbeatReq
 	l.balancer.AddLoadReport(store.Id, request.Load)
 	gcWatermark, unpublishedIndexIDs := l.machine.GetUnpublishedIndexes()
 	reply := &metapb.HeartbeatReply{
-		Timestamp:           view.Timestamp,
 		GcWatermark:         gcWatermark,
 		UnpublishedIndexIds: unpublishedIndexIDs,
 		Membership:          store.Membership,
 		Hints:               l.buildHints(),
 		Capture:             l.machine.GetCaptureSettings(),
 		RowLimits:           l.stores.rowLimits.Load(),
+	}
+	if l.history.isConfirmed.Load() {
+		reply.Timestamp = view.Timestamp
 	}
 	var groupIDs big.Int
 	for _, group := range view.Topology.ListAllGroups() {

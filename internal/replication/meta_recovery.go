@@ -84,6 +84,11 @@ func (r *metaRecovery) attempt(leaderlessFor time.Duration) error {
 	}
 	responses = keepOnePerNode(responses)
 	r.coordinator.endOldTimelines(ctx, responses)
+	isSelfOutdated := slices.ContainsFunc(responses, func(response Response) bool { return response.Node == r.replica.host.self && isOutdated(response) })
+	responses, outdatedErr := excludeOutdated(responses)
+	if isSelfOutdated {
+		return outdatedErr
+	}
 	survey := SurveyGroup(responses, 0)
 	r.observeEpoch(survey.Epoch)
 	// This follows endOldTimelines, so that members of a discarded history do not elect a leader first.
@@ -102,7 +107,10 @@ func (r *metaRecovery) attempt(leaderlessFor time.Duration) error {
 	case survey.VoterCount > 0 && time.Since(r.observedTime) < formingDelay, time.Since(r.observedTime) < r.epochTimeout:
 		return nil
 	}
-	return r.formEpoch(ctx, survey.Epoch+1, nodes[:r.memberCount], responses)
+	if err := r.formEpoch(ctx, survey.Epoch+1, nodes[:r.memberCount], responses); err != nil {
+		return cmp.Or(outdatedErr, err)
+	}
+	return nil
 }
 
 func (r *metaRecovery) observeEpoch(epoch uint32) {

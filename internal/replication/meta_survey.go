@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,12 +39,14 @@ var ErrNoMetaQuorum = errors.New("meta has no leader, and cannot prove that its 
 
 // CheckAvailability returns nil if meta has a leader or gets one by itself. Otherwise it names the members that meta needs.
 func (s MetaSurvey) CheckAvailability() error {
+	var outdatedErr error
+	s.responses, outdatedErr = excludeOutdated(s.responses)
 	group := SurveyGroup(s.responses, 0)
 	if group.HasLeader || s.canElect(group.Epoch) {
 		return nil
 	}
 	if err := s.checkQuorum(); err != nil {
-		return fmt.Errorf("%w: %w", ErrNoMetaQuorum, err)
+		return fmt.Errorf("%w: %w", ErrNoMetaQuorum, cmp.Or(outdatedErr, err))
 	}
 	return nil
 }

@@ -32,6 +32,11 @@ type groupSize struct {
 type metaContact struct {
 	receivedAt      time.Time
 	memberAddresses []string
+	timestamp       uint64
+}
+
+func (c *metaContact) isRecent() bool {
+	return c != nil && time.Since(c.receivedAt) < 2*heartbeatTimeout
 }
 
 // runHeartbeats reports to meta and follows its replies, until ctx ends or the store must stop.
@@ -53,7 +58,11 @@ func (s *server) runHeartbeats(ctx context.Context) error {
 			return err
 		} else {
 			s.followClusterVersion()
-			s.metaContact.Store(&metaContact{time.Now(), reply.Hints.GetMemberAddresses()})
+			contact := &metaContact{time.Now(), reply.Hints.GetMemberAddresses(), reply.Timestamp}
+			s.metaContact.Store(contact)
+			if contact.timestamp != 0 {
+				s.confirmedContact.Store(contact)
+			}
 			s.clusterRowLimits.Store(reply.RowLimits)
 			s.captureSettings.Store(reply.Capture)
 			s.host.FollowInstructions(reply.Instructions)

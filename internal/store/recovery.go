@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"slices"
-	"time"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/transport"
@@ -19,8 +18,11 @@ func (s *server) inspectReplica(_ context.Context, request *storepb.InspectReque
 	reply := &storepb.InspectReply{Outcome: &storepb.Outcome{Code: storepb.Code_CODE_NOT_LEADER}, Zone: s.config.Zone}
 	if request.GroupId == 0 {
 		reply.DroppedGroups = s.readDroppedGroups()
-		if contact := s.metaContact.Load(); contact != nil && time.Since(contact.receivedAt) < 2*heartbeatTimeout {
+		if contact := s.metaContact.Load(); contact.isRecent() {
 			reply.MetaAddresses = contact.memberAddresses
+		}
+		if contact := s.confirmedContact.Load(); contact.isRecent() {
+			reply.ConfirmedTimestamp = contact.timestamp
 		}
 	}
 	replica, group := s.host.GetReplica(request.GroupId), s.engine.GetGroup(request.GroupId)

@@ -70,8 +70,8 @@ type server struct {
 	initialCapacityBytes uint64
 	// clusterRowLimits is from the last reply of meta.
 	clusterRowLimits atomic.Pointer[metapb.RowLimits]
-	// metaContact describes the last reply of meta.
-	metaContact atomic.Pointer[metaContact]
+	// metaContact describes the last reply of meta, and confirmedContact the last with a timestamp.
+	metaContact, confirmedContact atomic.Pointer[metaContact]
 	// captureSettings is from the last reply of meta.
 	captureSettings atomic.Pointer[storepb.CaptureSettings]
 	// spaceTimedOutAt is when a write last waited for disk space in vain.

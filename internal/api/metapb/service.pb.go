@@ -1127,7 +1127,8 @@ func (x *HeartbeatRequest) GetRowLimits() *RowLimits {
 }
 
 type HeartbeatReply struct {
-	state        protoimpl.MessageState           `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// timestamp is 0 until the stores have confirmed the history of the leader.
 	Timestamp    uint64                           `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	GcWatermark  uint64                           `protobuf:"varint,2,opt,name=gc_watermark,json=gcWatermark,proto3" json:"gc_watermark,omitempty"`
 	Membership   Membership                       `protobuf:"varint,3,opt,name=membership,proto3,enum=ordex.meta.Membership" json:"membership,omitempty"`

@@ -95,8 +95,10 @@ type InspectReply struct {
 	Destinations []*Destination `protobuf:"bytes,9,rep,name=destinations,proto3" json:"destinations,omitempty"`
 	// meta_addresses has the members of the meta that answers the store's heartbeats, if any does. It is set only for group ID 0.
 	MetaAddresses []string `protobuf:"bytes,10,rep,name=meta_addresses,json=metaAddresses,proto3" json:"meta_addresses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// confirmed_timestamp is the last that a leader with a confirmed history has sent, if that was seconds ago. It is set only for group ID 0.
+	ConfirmedTimestamp uint64 `protobuf:"varint,11,opt,name=confirmed_timestamp,json=confirmedTimestamp,proto3" json:"confirmed_timestamp,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *InspectReply) Reset() {
@@ -197,6 +199,13 @@ func (x *InspectReply) GetMetaAddresses() []string {
 		return x.MetaAddresses
 	}
 	return nil
+}
+
+func (x *InspectReply) GetConfirmedTimestamp() uint64 {
+	if x != nil {
+		return x.ConfirmedTimestamp
+	}
+	return 0
 }
 
 // DroppedGroups lists those that meta had dropped at timestamp.
@@ -347,7 +356,7 @@ const file_internal_api_storepb_recovery_proto_rawDesc = "" +
 	"#internal/api/storepb/recovery.proto\x12\vordex.store\x1a\"internal/api/storepb/control.proto\x1a internal/api/storepb/store.proto\"T\n" +
 	"\x0eInspectRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12'\n" +
-	"\x05spans\x18\x02 \x03(\v2\x11.ordex.store.SpanR\x05spans\"\xdd\x03\n" +
+	"\x05spans\x18\x02 \x03(\v2\x11.ordex.store.SpanR\x05spans\"\x8e\x04\n" +
 	"\fInspectReply\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x14.ordex.store.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12)\n" +
@@ -360,7 +369,8 @@ const file_internal_api_storepb_recovery_proto_rawDesc = "" +
 	"\x0edropped_groups\x18\b \x01(\v2\x1a.ordex.store.DroppedGroupsR\rdroppedGroups\x12<\n" +
 	"\fdestinations\x18\t \x03(\v2\x18.ordex.store.DestinationR\fdestinations\x12%\n" +
 	"\x0emeta_addresses\x18\n" +
-	" \x03(\tR\rmetaAddresses\"\x91\x01\n" +
+	" \x03(\tR\rmetaAddresses\x12/\n" +
+	"\x13confirmed_timestamp\x18\v \x01(\x04R\x12confirmedTimestamp\"\x91\x01\n" +
 	"\rDroppedGroups\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1b\n" +
 	"\tgroup_ids\x18\x02 \x03(\rR\bgroupIds\x12\x1d\n" +

@@ -158,6 +158,16 @@ func (c *Client) planMetaRecovery(ctx context.Context, survey replication.MetaSu
 	if err != nil {
 		return nil, fmt.Errorf("read the state of meta member %s: %w", survivor.Address, err)
 	}
+	for _, alternative := range survey.ListAlternativeSurvivors() {
+		other, err := c.previewMember(ctx, alternative.Address)
+		if err != nil {
+			return nil, fmt.Errorf("read the state of meta member %s: %w", alternative.Address, err)
+		}
+		if other.Timestamp > preview.Timestamp {
+			return nil, fmt.Errorf("meta member %s has timestamp %d, and the members on old copies, such as %s, only %d; "+
+				"first restart those on their latest directories, or on empty ones", alternative.Address, other.Timestamp, survivor.Address, preview.Timestamp)
+		}
+	}
 	view := feed.NewView()
 	err = view.Apply(&metapb.Update{Stores: preview.Stores, Groups: preview.Groups, Required: preview.Required})
 	if err := errors.Join(err, checkRecoverable(version.Cluster(preview.ClusterVersion), preview.IsStandby)); err != nil {

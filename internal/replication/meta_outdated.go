@@ -1,0 +1,54 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
+)
+
+// Members on old copies of their directories can begin a later epoch than that of the latest directories, and would then overwrite
+// those. So they promise the last epoch of their timeline, which is never formed. They count as down until their directories are
+// replaced, or a later timeline begins.
+const outdatedEpochOffset = replicationpb.EpochsPerTimeline - 1
+
+// MarkOutdated ends the epoch of replica, which leads meta and lacks commits.
+func (c *Coordinator) MarkOutdated(ctx context.Context, replica *Replica) {
+	term, members := replica.AppendMembers(nil)
+	var nodes []Node
+	for _, member := range members {
+		if member.IsResponsive && member.IsVoter {
+			nodes = append(nodes, member.Node)
+		}
+	}
+	c.RequestPromises(ctx, metaGroupID, replicationpb.GetTimeline(term)*replicationpb.EpochsPerTimeline+outdatedEpochOffset, Position{}, nodes)
+}
+
+func isOutdated(response Response) bool {
+	return response.State.GetPromisedEpoch()%replicationpb.EpochsPerTimeline == outdatedEpochOffset
+}
+
+// excludeOutdated returns the other responses, and an error that names the outdated members if there are any.
+func excludeOutdated(responses []Response) (current []Response, _ error) {
+	var addresses []string
+	for _, response := range responses {
+		if isOutdated(response) {
+			addresses = append(addresses, response.Node.Address)
+		} else {
+			current = append(current, response)
+		}
+	}
+	if len(addresses) == 0 {
+		return current, nil
+	}
+	return current, fmt.Errorf("the members %v have a discarded state or old copies of their directories; start them on their latest directories, "+
+		"or on empty ones if meta has a leader, or else run 'ordex admin recover'", addresses)
+}
+
+// ListAlternativeSurvivors returns the other members if some are outdated. They can have a later state in an earlier epoch.
+func (s MetaSurvey) ListAlternativeSurvivors() []Node {
+	if current, err := excludeOutdated(s.responses); err != nil {
+		return ListResponders(current)
+	}
+	return nil
+}

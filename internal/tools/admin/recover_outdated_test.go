@@ -1,0 +1,129 @@
+package admin_test
+
+import (
+	"context"
+	"encoding/binary"
+	"hash/crc32"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/tools/admin"
+	"ordex.invalid/ordex.git/internal/tools/cluster"
+)
+
+func TestOldCopiesOfMetaDoNotOverwriteItsLatestDirectories(t *testing.T) {
+	f := newMetaLossFixture(t, 3, "--disable-balancer")
+	members, copyPaths := f.cluster.Metas[:4], []string{}
+	for _, member := range members {
+		copyPaths = append(copyPaths, f.copyDirectory(member))
+	}
+	f.waitUntil(hasFiveVoters)
+	f.executeWithRetries("CREATE TABLE IF NOT EXISTS later (id int PRIMARY KEY)")
+	for range 50 {
+		f.executeWithRetries("UPDATE items SET owner = -1 WHERE id = 0")
+	}
+	require.NoError(t, f.Erase(t.Context(), nil))
+	timestamp := f.getStatus().Timestamp
+	f.waitForSavedLists(f.cluster.Stores, func(saved *storepb.DroppedGroups) bool { return saved.Timestamp >= timestamp })
+	for _, member := range f.cluster.Metas {
+		member.Kill()
+	}
+	var latestPaths []string
+	for index, member := range members {
+		latestPaths = append(latestPaths, f.replaceDirectory(member, copyPaths[index]))
+	}
+	f.start(members...)
+	for _, member := range members {
+		require.Eventually(t, func() bool {
+			output, _ := os.ReadFile(member.LogPath)
+			return strings.Contains(string(output), "old copies of their directories")
+		}, testTimeout, 100*time.Millisecond)
+	}
+
+	f.start(f.cluster.Metas[4])
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		_, err := f.PlanRecovery(t.Context())
+		require.ErrorContains(collector, err, "meta member "+f.cluster.Metas[4].Address+" has timestamp")
+	}, testTimeout, 100*time.Millisecond)
+	for index, member := range members {
+		f.replaceDirectory(member, latestPaths[index])
+		f.start(member)
+	}
+	f.executeWithRetries("SELECT FROM later")
+}
+
+func TestRecoveryNeedsAConfirmationForASingleReplicaAfterLostMoves(t *testing.T) {
+	f := newMetaLossFixture(t, 6, "--disable-balancer")
+	require.NoError(t, f.Split(t.Context(), "items", 12, nil))
+	f.stopMetaSurvivor()
+	status := f.getStatus()
+	var destinations, sources []*cluster.Process
+	for _, store := range status.Stores {
+		process := f.cluster.Stores[slices.IndexFunc(f.cluster.Stores, func(process *cluster.Process) bool { return process.Address == store.Address })]
+		if slices.Contains(status.Groups[0].StoreIDs, store.ID) {
+			destinations = append(destinations, process)
+		} else {
+			sources = append(sources, process)
+		}
+	}
+	destinations[0].Kill()
+	require.NoError(t, f.Scatter(t.Context(), "items", nil))
+	for _, member := range f.cluster.Metas[1:] {
+		member.Pause()
+	}
+	silent := slices.Concat(destinations[1:], sources)
+	for _, store := range silent {
+		store.Kill()
+	}
+	f.start(destinations[0])
+	plan, _ := f.loseMetaQuorum()
+	require.ErrorContains(t, f.BeginRecovery(t.Context(), plan), "has lost entries too")
+
+	f.start(silent...)
+	f.waitUntil(func(status *admin.Status) bool { return status.LiveStoreCount == 6 })
+	f.runRecovery(f.waitForPlan(func(plan *admin.RecoveryPlan) bool { return len(plan.UnreachableGroupIDs) == 0 }))
+	f.executeWithRetries("SELECT count(*) FROM items")
+	assert.Equal(t, rowCount, f.queryInteger("SELECT count(note) FROM items"))
+}
+
+func TestRecoveryOfMetaCommitsWithoutAMajorityOfAnyGroup(t *testing.T) {
+	f := newMetaLossFixture(t, 3, "--disable-balancer")
+	f.stopMetaSurvivor()
+	f.cluster.Stores[1].Kill()
+	f.cluster.Stores[2].Kill()
+	plan, _ := f.loseMetaQuorum()
+	require.NoError(t, f.BeginRecovery(t.Context(), plan))
+	f.executeWithRetries("DROP INDEX IF EXISTS items_by_owner")
+}
+
+func TestLaterTimestampOfACopiedStoreDoesNotStopMeta(t *testing.T) {
+	f := newFixtureWith(t, cluster.Options{MetaCount: 1})
+	store := f.cluster.Stores[0]
+	f.waitForSavedLists(f.cluster.Stores[:1], func(*storepb.DroppedGroups) bool { return true })
+	copyPath := f.copyDirectory(store)
+	listPath, saved := filepath.Join(copyPath, "dropped-groups-v1"), &storepb.DroppedGroups{}
+	data, err := os.ReadFile(listPath)
+	require.NoError(t, err)
+	require.NoError(t, proto.Unmarshal(data[:len(data)-crc32.Size], saved))
+	saved.Timestamp += 1 << 20
+	data, err = proto.Marshal(saved)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(listPath, binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data)), 0o600))
+
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	output, _ := exec.CommandContext(ctx, store.Command[0], "store", "--meta", f.cluster.Metas[0].Address, "--listen", "127.0.0.1:0",
+		"--data-dir", copyPath, "--memory-limit=256MiB").CombinedOutput()
+	require.Contains(t, string(output), "is already running")
+	f.executeWithRetries("UPDATE items SET owner = -1 WHERE id = 0")
+}
