@@ -10,5 +10,5 @@
 - **Left to try:** A procedure that restores the sequences and then drops the schema.
 - **Test:** `TestSourceRefusesNextvalAfterCutover`, `TestColumnSequencesOfSourceRepeatNoValueOfTarget`, `TestFailedFailbackKeepsSequencesOfSourceFenced`, and for the rest
   `source_accepts_nextval_after_cutover.py` in testing/knownbugs, an expected failure.
-- **Cost:** Six statements for each sequence in the pause. A subscription whose trigger calls an exhausted sequence stops. A moved `smallint` sequence returns to its
+- **Cost:** Eight or nine statements for each sequence in the pause. A subscription whose trigger calls an exhausted sequence stops. A moved `smallint` sequence returns to its
   range after 32,769 calls.

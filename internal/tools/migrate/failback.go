@@ -225,10 +225,10 @@ func Failback(ctx context.Context, options Options, quietPeriod time.Duration) e
 		for !isComplete {
 			err := s.finishFailback(ctx, quietPeriod)
 			if isComplete = err == nil; !isComplete && !errors.Is(err, errStateChanged) {
-				return err
+				return cmp.Or(err, s.reportDeletedRows(ctx))
 			}
 		}
-		if err := s.dropFailback(ctx); err != nil {
+		if err := cmp.Or(s.reportDeletedRows(ctx), s.dropFailback(ctx)); err != nil {
 			return err
 		}
 		if err := s.dropFence(ctx); err != nil {

@@ -84,7 +84,43 @@ func TestFailbackCorrectsTablesWithoutKey(t *testing.T) {
 		CREATE TRIGGER promote AFTER INSERT ON user_roles EXECUTE FUNCTION promote(); ALTER TABLE user_roles ENABLE ALWAYS TRIGGER promote`)
 	require.NoError(t, Failback(f.ctx, f.options, 0))
 	f.assertEqualResults("TABLE alerts", "TABLE amounts", "TABLE durations", "TABLE user_roles")
-	f.source.Expect("SELECT rolsuper, (SELECT count(*) FROM pg_namespace WHERE nspname ~ 'ordex') FROM pg_roles WHERE rolname = 'app'", "f|0")
+	f.source.Expect("SELECT rolsuper, (SELECT count(*) FROM pg_namespace WHERE nspname ~ 'ordex(?!_deleted_)') FROM pg_roles WHERE rolname = 'app'", "f|0")
+}
+
+func TestFailbackKeepsRowsThatItDeletes(t *testing.T) {
+	f := newFixture(t, `CREATE ROLE app; CREATE TABLE "Notes" (body text, size int); INSERT INTO "Notes" VALUES ('shared', 1); ALTER TABLE "Notes" OWNER TO app;
+		CREATE TABLE prices (id int PRIMARY KEY)`)
+	f.cutOverWithFailback()
+	f.runInBoth(`ALTER TABLE "Notes" ADD author text`)
+	f.source.MustRun(`SET LOCAL ordex.allow_writes = on; INSERT INTO "Notes" VALUES ('first', 2, 'a'), ('shared', 1, NULL); INSERT INTO prices VALUES (1)`)
+	var tableNames []string
+	options := f.options
+	options.OnProgress = func(message string) {
+		if strings.Contains(message, "has rows that the failback has deleted") {
+			tableNames = append(tableNames, strings.Fields(message)[1])
+		}
+	}
+	require.ErrorContains(t, Failback(f.ctx, options, 0), "no copy of Ordex: table public.prices")
+	require.Len(t, tableNames, 1)
+	f.source.MustRun(`SET LOCAL ordex.allow_writes = on; INSERT INTO "Notes" VALUES ('second', 3); DELETE FROM prices`)
+	tableNames = nil
+	require.NoError(t, Failback(f.ctx, options, 0))
+	f.assertEqualResults(`TABLE "Notes"`)
+	require.NoError(t, Cancel(f.ctx, f.options))
+	require.Len(t, tableNames, 2)
+	f.source.Expect("SELECT body, size, coalesce(author, '-') FROM "+tableNames[0]+" ORDER BY 1", "first|2|a\nshared|1|-")
+	f.source.Expect("SELECT body FROM "+tableNames[1], "second")
+	f.source.Expect("SELECT relpersistence FROM pg_class WHERE oid = '"+tableNames[1]+"'::regclass", "p")
+}
+
+func TestFailbackLeavesRowsOfInheritingTable(t *testing.T) {
+	f := newFixture(t, "CREATE TABLE events (number int); CREATE TABLE old_events () INHERITS (events); INSERT INTO events VALUES (1), (2); INSERT INTO old_events VALUES (3)")
+	f.cutOverWithFailback()
+	f.source.MustRun("ALTER TABLE events ADD size int DEFAULT 0")
+	f.target.MustRun("DELETE FROM events WHERE number = 1")
+	f.target.MustRun("ALTER TABLE events ADD size int DEFAULT 0; ALTER TABLE old_events ADD size int DEFAULT 0")
+	require.NoError(t, Failback(f.ctx, f.options, 0))
+	f.source.Expect("SELECT tableoid::regclass, number FROM events ORDER BY 2", "events|2\nold_events|3")
 }
 
 func TestFailbackFollowsColumnsBesideGeneratedColumn(t *testing.T) {

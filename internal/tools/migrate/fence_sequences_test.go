@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -9,9 +10,13 @@ import (
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 )
 
+func (f *fixture) getFenceName() string {
+	return f.target.MustRun("SELECT replace(name, 'migration', 'cutover') FROM ordex_migration.state")
+}
+
 // dropSourceFence runs the statement that Cutover prints.
 func (f *fixture) dropSourceFence() {
-	f.source.MustRun("DROP SCHEMA " + f.target.MustRun("SELECT replace(name, 'migration', 'cutover') FROM ordex_migration.state") + " CASCADE")
+	f.source.MustRun("DROP SCHEMA " + f.getFenceName() + " CASCADE")
 }
 
 func TestColumnSequencesOfSourceRepeatNoValueOfTarget(t *testing.T) {
@@ -39,6 +44,65 @@ func TestColumnSequencesOfSourceRepeatNoValueOfTarget(t *testing.T) {
 			f.source.Expect(definitionsQuery, definitions)
 		})
 	}
+}
+
+const sequenceSchema = "CREATE TABLE items (id serial PRIMARY KEY); CREATE SEQUENCE invoices; SELECT nextval('items_id_seq'), nextval('invoices');"
+
+func TestFenceOfSequencesOutlastsRollbackAndRestart(t *testing.T) {
+	f := newFixture(t, sequenceSchema)
+	f.cutOverWithFailback()
+	f.source.MustRun("BEGIN; DROP SCHEMA " + f.getFenceName() + " CASCADE; ROLLBACK")
+	f.source.Expect("SELECT nextval('items_id_seq') < 0", "t")
+	f.source.MustRun("SET LOCAL ordex.allow_writes = on; TRUNCATE items RESTART IDENTITY")
+	f.source.Expect("SELECT nextval('items_id_seq') < 0", "t")
+	f.runInBoth("ALTER SEQUENCE invoices INCREMENT 10")
+	require.NoError(t, Failback(f.ctx, f.options, 0))
+	f.source.Expect("SELECT nextval('items_id_seq'), nextval('invoices'), max(start_value), min(start_value) FROM pg_sequences", "2|11|1|1")
+}
+
+func TestSequencesAreRestoredWithDropOfBothSchemas(t *testing.T) {
+	f := newFixture(t, sequenceSchema+"CREATE ROLE app")
+	f.startFollowing()
+	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+	f.source.MustRun("SET SESSION AUTHORIZATION app; DROP SCHEMA IF EXISTS " + f.getFenceName() + "_sequences_copy; RESET SESSION AUTHORIZATION")
+	f.source.Expect("SELECT nextval('invoices')", "ERROR 2200H")
+	f.source.MustRun(fmt.Sprintf("DROP SCHEMA %[1]s, %[1]s_sequences CASCADE", f.getFenceName()))
+	f.source.Expect("SELECT nextval('items_id_seq'), nextval('invoices'), (SELECT count(*) FROM pg_event_trigger)", "2|2|0")
+}
+
+func TestFenceIsDroppedDespiteLogOfSchemaChanges(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE changes (id serial PRIMARY KEY);
+		CREATE FUNCTION log_change() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO public.changes DEFAULT VALUES; END $$;
+		CREATE EVENT TRIGGER log_change ON ddl_command_end EXECUTE FUNCTION log_change(); ALTER EVENT TRIGGER log_change ENABLE ALWAYS`)
+	f.startFollowing()
+	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+	f.dropSourceFence()
+	f.source.Expect("SELECT nextval('changes_id_seq') > max(id) FROM changes", "t")
+	// The next fence must not repeat the negative keys of the first.
+	f.target.MustRun("DROP SCHEMA ordex_migration CASCADE; DROP TABLE changes")
+	f.startFollowing()
+	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+	f.source.Expect("SELECT nextval('changes_id_seq') < 0", "t")
+}
+
+func TestSequencesAreRestoredWithDropOfMigrationRole(t *testing.T) {
+	f := newFixture(t, sequenceSchema+"CREATE ROLE migrator SUPERUSER")
+	f.source.MustRun("ALTER DATABASE postgres SET role = migrator")
+	f.startFollowing()
+	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+	f.source.MustRun("DROP OWNED BY migrator CASCADE")
+	f.source.Expect("SELECT nextval('items_id_seq'), nextval('invoices'), (SELECT count(*) FROM pg_event_trigger)", "2|2|0")
+}
+
+func TestCutoverAndFailbackPublishNoTableOfTheirOwn(t *testing.T) {
+	f := newFixture(t, sequenceSchema+"CREATE TABLE amounts (amount numeric); INSERT INTO amounts VALUES (1.0), (1.00); CREATE PUBLICATION everything FOR ALL TABLES")
+	f.source.MustRun("SELECT pg_create_logical_replication_slot('replica', 'pgoutput')")
+	f.cutOverWithFailback()
+	f.target.MustRun("INSERT INTO items DEFAULT VALUES; DELETE FROM amounts WHERE amount::text = '1.00'")
+	require.NoError(t, Failback(f.ctx, f.options, 0))
+	// A subscriber stops at a change of a table that it lacks.
+	f.source.Expect(`SELECT bool_or(position('items' IN data) > 0), bool_or(position('ordex_' IN data) > 0)
+		FROM pg_logical_slot_get_binary_changes('replica', NULL, NULL, 'proto_version', '1', 'publication_names', 'everything')`, "t|f")
 }
 
 func TestFailedFailbackKeepsSequencesOfSourceFenced(t *testing.T) {

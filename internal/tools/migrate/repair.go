@@ -15,12 +15,13 @@ import (
 )
 
 const (
-	// repairStatements takes a table, its columns, their values in the staged rows, and the staging table. Rows are
-	// paired by their text, and equal ones by their number.
-	repairStatements = `DELETE FROM %[1]s WHERE (tableoid, ctid) IN (SELECT table_id, row_id FROM (
+	// repairStatements takes the rows of a table, its columns, their values in the staged rows, the staging table, the table's name, and
+	// a table for the deleted rows. Rows are paired by their text, and equal ones by their number.
+	repairStatements = `WITH deleted AS (DELETE FROM %[1]s WHERE (tableoid, ctid) IN (SELECT table_id, row_id FROM (
 				SELECT *, row_number() OVER (PARTITION BY line) AS number FROM (SELECT tableoid, ctid, ROW(%[2]s)::text COLLATE "C" FROM %[1]s) r (table_id, row_id, line)) actual
-			LEFT JOIN (SELECT ROW(%[3]s)::text COLLATE "C", count(*) FROM %[4]s GROUP BY 1) expected (line, row_count) USING (line) WHERE number > coalesce(row_count, 0));
-		INSERT INTO %[1]s (%[2]s) OVERRIDING SYSTEM VALUE SELECT %[3]s FROM (
+			LEFT JOIN (SELECT ROW(%[3]s)::text COLLATE "C", count(*) FROM %[4]s GROUP BY 1) expected (line, row_count) USING (line) WHERE number > coalesce(row_count, 0))
+			RETURNING *) INSERT INTO %[6]s TABLE deleted;
+		INSERT INTO %[5]s (%[2]s) OVERRIDING SYSTEM VALUE SELECT %[3]s FROM (
 				SELECT *, row_number() OVER (PARTITION BY line) AS number FROM (SELECT *, ROW(%[3]s)::text COLLATE "C" AS line FROM %[4]s) r) expected
 			LEFT JOIN (SELECT ROW(%[2]s)::text COLLATE "C", count(*) FROM %[1]s GROUP BY 1) actual (line, row_count) USING (line) WHERE number > coalesce(row_count, 0);
 		SELECT true`
@@ -32,6 +33,11 @@ const (
 	runAsOwnerStatements = `DROP FUNCTION IF EXISTS %[1]s.run CASCADE; CREATE FUNCTION %[1]s.run() RETURNS boolean LANGUAGE sql AS %[2]s;
 		GRANT EXECUTE ON FUNCTION %[1]s.run TO %[3]s; CREATE MATERIALIZED VIEW %[1]s.result AS SELECT %[1]s.run() WITH NO DATA;
 		ALTER MATERIALIZED VIEW %[1]s.result OWNER TO %[3]s; REFRESH MATERIALIZED VIEW %[1]s.result`
+
+	// keepDeletedRowsStatements takes the table deleted_rows, the role that has filled it, a schema, and its name there.
+	// It was unlogged so far, since the subscribers of a publication of all tables would stop at its rows.
+	keepDeletedRowsStatements = `REVOKE INSERT ON %[1]s FROM %[2]s; ALTER TABLE %[1]s SET LOGGED; CREATE SCHEMA IF NOT EXISTS %[3]s;
+		ALTER TABLE %[1]s SET SCHEMA %[3]s; ALTER TABLE %[3]s.deleted_rows RENAME TO %[4]s`
 )
 
 // repairDifferences is findDifference for a failback, while the target is locked. It first corrects the tables without a key,
@@ -98,10 +104,14 @@ func (s *session) replaceRows(ctx context.Context, t *table, acceptsAnyDifferenc
 		definitions, values = append(definitions, fmt.Sprintf("c%d text", index)), append(values, fmt.Sprintf("c%d::%s", index, typeName))
 	}
 	schemaName := s.getFailbackName()
-	stagingName := schemaName + ".target_rows"
+	stagingName, deletedName, ownRows := schemaName+".target_rows", schemaName+".deleted_rows", t.Name
+	if t.Members[0].IsLeaf {
+		ownRows = "ONLY " + t.Name // A table that inherits from it is migrated by itself.
+	}
 	// As in the subscription, ordinary triggers and the actions of foreign keys are off.
 	err = executeStatement(ctx, s.source, fmt.Sprintf(`SET LOCAL session_replication_role = replica; CREATE SCHEMA IF NOT EXISTS %[1]s; GRANT USAGE ON SCHEMA %[1]s TO %[4]s;
-		CREATE UNLOGGED TABLE %[2]s (%[3]s); GRANT SELECT ON %[2]s TO %[4]s`, schemaName, stagingName, strings.Join(definitions, ", "), owner))
+		CREATE UNLOGGED TABLE %[2]s (%[3]s); GRANT SELECT ON %[2]s TO %[4]s; CREATE UNLOGGED TABLE %[5]s AS TABLE %[6]s WITH NO DATA; GRANT INSERT ON %[5]s TO %[4]s`,
+		schemaName, stagingName, strings.Join(definitions, ", "), owner, deletedName, t.Name))
 	if err != nil {
 		return false, err
 	}
@@ -109,7 +119,7 @@ func (s *session) replaceRows(ctx context.Context, t *table, acceptsAnyDifferenc
 		return false, err
 	}
 	runAsOwner := func(template string) (bool, error) {
-		script := fmt.Sprintf(template, t.Name, formatColumnNames(t.Columns, ""), strings.Join(values, ", "), stagingName)
+		script := fmt.Sprintf(template, ownRows, formatColumnNames(t.Columns, ""), strings.Join(values, ", "), stagingName, t.Name, deletedName)
 		if err := executeStatement(ctx, s.source, fmt.Sprintf(runAsOwnerStatements, schemaName, sqlclient.QuoteText(script), owner)); err != nil {
 			return false, err
 		}
@@ -121,10 +131,44 @@ func (s *session) replaceRows(ctx context.Context, t *table, acceptsAnyDifferenc
 	if isReplaced {
 		isReplaced, err = runAsOwner(repairStatements)
 	}
+	if err == nil {
+		err = executeStatement(ctx, s.source, "DROP FUNCTION "+schemaName+".run CASCADE; DROP TABLE "+stagingName)
+	}
 	if err != nil {
 		return false, err
 	}
-	return isReplaced, executeStatement(ctx, s.source, "DROP FUNCTION "+schemaName+".run CASCADE; DROP TABLE "+stagingName)
+	return isReplaced, s.keepDeletedRows(ctx, t, deletedName, owner)
+}
+
+// getDeletedRowsSchemaName names the schema of the source with the rows that a failback has deleted there. Only the user drops it.
+func (s *session) getDeletedRowsSchemaName() string {
+	return "ordex_deleted_" + strings.TrimPrefix(s.state.name, namePrefix)
+}
+
+// keepDeletedRows keeps the table deletedName unless it is empty, since a row that was written only to the source looks like a missed deletion.
+func (s *session) keepDeletedRows(ctx context.Context, t *table, deletedName, owner string) error {
+	if hasRows, err := queryValue[bool](ctx, s.source, "SELECT EXISTS (TABLE "+deletedName+")"); err != nil {
+		return err
+	} else if !hasRows {
+		return executeStatement(ctx, s.source, "DROP TABLE "+deletedName)
+	}
+	// The OID makes the name unique, and comes first since a long name is truncated.
+	name, err := queryValue[string](ctx, s.source, "SELECT quote_ident(format('rows_%s_%s', $1::text::regclass::oid, $2::text)::name)", deletedName, t.RelationName)
+	if err != nil {
+		return err
+	}
+	return executeStatement(ctx, s.source, fmt.Sprintf(keepDeletedRowsStatements, deletedName, owner, s.getDeletedRowsSchemaName(), name))
+}
+
+// reportDeletedRows includes those of an earlier command, which may have been killed before its report.
+func (s *session) reportDeletedRows(ctx context.Context) error {
+	names, err := queryValues[string](ctx, s.source, "SELECT oid::regclass::text FROM pg_class WHERE relnamespace = to_regnamespace($1) AND relkind = 'r' ORDER BY oid",
+		s.getDeletedRowsSchemaName())
+	for _, name := range names {
+		s.reportProgress("Table %s of the source has rows that the failback has deleted there, since Ordex lacks them. "+
+			"Insert those again that were written only to the source, and then drop it", name)
+	}
+	return err
 }
 
 // copyToSource inserts the result of query in the target into tableName.
