@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/transport"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 )
@@ -54,6 +55,45 @@ func TestPublicationWaitsForWriterOfConcurrentlyCreatedTable(t *testing.T) {
 			<-published
 			require.Equal(t, fmt.Sprintf("[[%d]]", expectedCount), fmt.Sprint(a.query(`SELECT count(*) FROM
 				pg_logical_slot_get_binary_changes('main', NULL, NULL, 'proto_version', '1', 'publication_names', 'shop') WHERE encode(data, 'hex') LIKE '49%'`)), delay)
+		}
+	})
+}
+
+// The publication takes no lock of such a table, and the writer's gateway learns of its commit a second later.
+func TestWriterOfMovedOrNewTableNoticesPublication(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		a := startArchiveCluster(t, filepath.Join(t.TempDir(), "archive"), 1)
+		a.query("SELECT pg_create_logical_replication_slot('main', 'pgoutput')")
+		writer, err := openSession(a.gateways[1], nil)
+		require.NoError(t, err)
+		defer writer.close()
+		const fixed, move = "BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO orders VALUES (1); ", "ALTER TABLE visits SET SCHEMA app; "
+		for _, test := range []struct {
+			before, after, expectedCode string
+			expectedCount               int
+		}{
+			{fixed + move + "INSERT INTO app.visits VALUES (2)", "INSERT INTO app.visits VALUES (3)", "40001", 0},
+			{fixed + move, "TRUNCATE app.visits", "40001", 0},
+			{fixed + move, "DELETE FROM app.visits", "40001", 0},
+			{fixed + "CREATE TABLE app.added (id int); INSERT INTO app.added VALUES (2)", "INSERT INTO app.added VALUES (3)", "40001", 0},
+			{"BEGIN; " + move + "INSERT INTO app.visits VALUES (2)", "INSERT INTO app.visits VALUES (3)", "", 1},
+			{"BEGIN; UPDATE visits SET id = 2; " + move, "COMMIT", "", 0},
+		} {
+			a.query(`DROP PUBLICATION IF EXISTS shop; DROP SCHEMA IF EXISTS app CASCADE; DROP TABLE IF EXISTS orders, visits; CREATE SCHEMA app;
+				CREATE TABLE orders (id int); CREATE TABLE visits (id int); INSERT INTO visits VALUES (1); CREATE PUBLICATION shop FOR TABLE orders`)
+			_, err := writer.send(simpleQuery, test.before)
+			require.NoError(t, err, test)
+			a.network.HoldLink(Link{a.metas[0].address, a.gateways[1].address}, time.Second)
+			a.query("ALTER PUBLICATION shop ADD TABLES IN SCHEMA app")
+			if _, err = writer.send(simpleQuery, test.after); test.expectedCode == "" {
+				require.NoError(t, err, test)
+			} else {
+				require.True(t, sqlerror.HasCode(err, test.expectedCode), "%v: %v", test, err)
+			}
+			_, err = writer.send(simpleQuery, "COMMIT")
+			require.NoError(t, err, test)
+			require.Equal(t, fmt.Sprintf("[[%d]]", test.expectedCount), fmt.Sprint(a.query(`SELECT count(*) FROM
+				pg_logical_slot_get_binary_changes('main', NULL, NULL, 'proto_version', '1', 'publication_names', 'shop') WHERE encode(data, 'hex') ~ '^(49|55)'`)), test)
 		}
 	})
 }

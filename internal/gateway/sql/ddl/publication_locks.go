@@ -70,6 +70,18 @@ func (t *Transaction) excludesWriters(tableID uint32) bool {
 	return pending != nil && (pending.committed == nil || !pending.keepsWriters)
 }
 
+// HasCreated reports whether the table is uncommitted. A concurrent change of a publication then takes no lock of it.
+func (t *Transaction) HasCreated(tableID uint32) bool {
+	pending := t.changes[tableID]
+	return pending != nil && pending.committed == nil
+}
+
+// HasMoved reports whether the table has left its committed schema. A concurrent change of a publication of the new one takes no lock of it.
+func (t *Transaction) HasMoved(tableID uint32) bool {
+	pending := t.changes[tableID]
+	return pending != nil && pending.isMoved
+}
+
 // excludeWritersOfVersion4 gives a new version to each republished table whose updates or deletions are now refused. A gateway of
 // release 0.4 compares no publications, so with an earlier snapshot it would commit those, and no slot would have them.
 func (t *Transaction) excludeWritersOfVersion4(changes []objectChange) {

@@ -91,6 +91,8 @@ type pendingChange struct {
 	// keepsWriters reports that concurrent writers of committed write correctly for working too.
 	keepsWriters bool
 	isTruncated  bool
+	// isMoved reports that a statement has changed the name of the table's schema.
+	isMoved bool
 	// hasWritesOfEarlierIdentity reports that the replica identity has changed after the transaction wrote the table.
 	hasWritesOfEarlierIdentity bool
 	// isOnlyReferenced reports that the table would keep its writers, but for the new foreign keys that refer to it.
@@ -143,6 +145,7 @@ func (t *Transaction) replaceTable(previous, next *catalog.Table, keepsWriters b
 	}
 	change.working, change.keepsWriters = next, change.keepsWriters && keepsWriters
 	change.isOnlyReferenced = change.isOnlyReferenced && keepsWriters
+	change.isMoved = change.isMoved || previous != nil && next != nil && previous.Schema != next.Schema
 	if previous != nil && next != nil && !hasSameReplicaIdentity(previous, next) && t.host.HasWritten(next.ID) {
 		change.hasWritesOfEarlierIdentity = true
 	}

@@ -33,12 +33,31 @@ func (w *publishedWrites) addDefinition(definition catalog.PublishedDefinition) 
 }
 
 // checkPublications follows the lock of a written table, and refuses a snapshot that lacks a change of its publications.
-func (t *Transaction) checkPublications(table *catalog.Table) error {
+func (t *Transaction) checkPublications(ctx context.Context, table *catalog.Table) error {
+	// Only a lock that has followed that of the change brings its commit to the gateway's view.
+	if t.isNewInSchema(table.ID) {
+		if _, err := t.services.Client.RefreshView(ctx); err != nil {
+			return err
+		}
+	}
 	err := t.services.Schemas.CheckPublications(t.committedSchema, t.schema, table)
 	if sqlerror.HasCode(err, pgerrcode.SerializationFailure) && t.MayChangeSnapshot() {
 		return kv.ErrRestartStatement
 	}
 	return err
+}
+
+// checkEmptiedTable is checkPublications for a schema statement, which does not restart. With its own snapshot, it may count as
+// earlier than a concurrent change of a publication. The lock of a table that is not new in its schema has included the check.
+func (t *Transaction) checkEmptiedTable(ctx context.Context, table *catalog.Table) error {
+	if !t.isNewInSchema(table.ID) || t.MayChangeSnapshot() {
+		return nil
+	}
+	return t.checkPublications(ctx, table)
+}
+
+func (t *Transaction) isNewInSchema(tableID uint32) bool {
+	return t.schemaChanges != nil && (t.schemaChanges.HasCreated(tableID) || t.schemaChanges.HasMoved(tableID))
 }
 
 // GetEventSource precedes a statement's writes of table.
@@ -59,6 +78,9 @@ func (t *Transaction) GetEventSource(table *catalog.Table) (source mutation.Even
 func (t *Transaction) addTruncation(ctx context.Context, truncation ddl.Truncation) error {
 	number, published := mutation.NewEventNumber(), &t.effects.written.published
 	for _, definition := range truncation.Definitions {
+		if err := t.checkEmptiedTable(ctx, definition.Table); err != nil {
+			return err
+		}
 		if !t.GetWrites().AcceptsEvents() {
 			if summary := t.addSummary(definition); summary != nil {
 				summary.Operations = []catalog.Operation{catalog.PublishTruncate}
@@ -79,7 +101,7 @@ func (t *Transaction) addTruncation(ctx context.Context, truncation ddl.Truncati
 func (t *Transaction) writeTableEvents(ctx context.Context) error {
 	published := t.effects.written.published
 	// A commit without any event is decoded from its index entries, although their table may have joined a publication after them.
-	if index := slices.IndexFunc(t.effects.written.tables, t.isPublishedAtCommit); len(published.definitions) == 0 && index >= 0 {
+	if index := slices.IndexFunc(t.effects.written.tables, t.mayBePublishedAtCommit); len(published.definitions) == 0 && index >= 0 {
 		published.definitions = []catalog.PublishedDefinition{{Table: t.effects.written.tables[index]}}
 	}
 	if len(published.definitions) == 0 || !t.GetWrites().AcceptsEvents() {
@@ -106,10 +128,10 @@ func (t *Transaction) writeTableEvents(ctx context.Context) error {
 	return nil
 }
 
-func (t *Transaction) isPublishedAtCommit(written *catalog.Table) bool {
+func (t *Transaction) mayBePublishedAtCommit(written *catalog.Table) bool {
 	schema := t.schemaChanges.GetCatalog()
 	table, exists := schema.GetEntry(written.ID).(*catalog.Table)
-	return exists && schema.GetPublishedDefinition(table).IsPublished()
+	return exists && (t.schemaChanges.HasMoved(table.ID) || schema.GetPublishedDefinition(table).IsPublished())
 }
 
 // HasSchemaChanges reports whether a schema statement has run. The commit may then write events, so the last statement must end before it.

@@ -74,8 +74,7 @@ func (t *Transaction) ChangeSchema(ctx context.Context, node *pg.Node, evaluatio
 // No other transaction can write to the new indexes, so nothing restarts the statement.
 func (t *Transaction) BeginTableLoad(ctx context.Context, tableID uint32) (*catalog.Table, error) {
 	table := t.schema.GetEntry(tableID).(*catalog.Table)
-	// A statement with its own snapshot may count as earlier than a concurrent change of a publication.
-	if err := t.checkPublications(table); err != nil && !errors.Is(err, kv.ErrRestartStatement) {
+	if err := t.checkEmptiedTable(ctx, table); err != nil {
 		return table, err
 	}
 	t.effects.written.tables = append(t.effects.written.tables, table)

@@ -100,7 +100,7 @@ func (t *Transaction) UseTable(ctx context.Context, table *catalog.Table, use Ta
 		return cmp.Or(err, kv.ErrRestartStatement)
 	}
 	if isWritten {
-		if err := t.checkPublications(table); err != nil {
+		if err := t.checkPublications(ctx, table); err != nil {
 			return err
 		}
 	}
