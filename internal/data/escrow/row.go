@@ -1,6 +1,7 @@
 package escrow
 
 import (
+	"cmp"
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/data/types"
@@ -61,15 +62,28 @@ func (r Row) Apply(update *Update) (isValid bool) {
 	return isValid
 }
 
-// Rebase returns r, which update has produced from an outdated row, with the updates of other transactions that later has.
-// later has been produced by laterUpdate, a later total of the same transaction. r keeps the fields that this has assigned.
+// RecordReplacedValues returns a copy of total for Rebase. Each assignment has the value in r that it replaces or, if previous,
+// the transaction's last such copy, assigns that field too, the value there.
+func (r Row) RecordReplacedValues(total, previous *Update) *Update {
+	recorded := &Update{Additions: total.Additions}
+	for _, assignment := range total.Assignments {
+		recorded.Assignments = append(recorded.Assignments, *cmp.Or(previous.findAssignment(assignment.Field), &Assignment{assignment.Field, r.fields[assignment.Field]}))
+	}
+	return recorded
+}
+
+// Rebase returns r, which update has produced from an outdated row, with the updates of other transactions that later has. later has been
+// produced by laterUpdate, which is update or the result of RecordReplacedValues for a later total. r keeps the fields that update assigns.
 func (r Row) Rebase(update *Update, later Row, laterUpdate *Update) Row {
 	if !r.HasFields(laterUpdate) || !later.HasFields(laterUpdate) {
 		return r
 	}
 	rebased := Row{r.formatVersion, append(slices.Clone(later.fields), r.fields[min(len(later.fields), len(r.fields)):]...)}
 	for _, assignment := range laterUpdate.Assignments {
-		rebased.fields[assignment.Field] = r.fields[assignment.Field]
+		rebased.fields[assignment.Field] = assignment.Value
+		if update.assignsField(assignment.Field) {
+			rebased.fields[assignment.Field] = r.fields[assignment.Field]
+		}
 	}
 	for _, addition := range laterUpdate.Additions {
 		number := Number{later.fields[addition.Field]}.Subtract(addition.Delta)

@@ -42,6 +42,15 @@ func (u *Update) findAddition(field int) *Addition {
 	return nil
 }
 
+func (u *Update) findAssignment(field int) *Assignment {
+	for index := range u.Assignments {
+		if u.Assignments[index].Field == field {
+			return &u.Assignments[index]
+		}
+	}
+	return nil
+}
+
 // Opposes reports whether u and other move a field in opposite directions.
 func (u *Update) Opposes(other *Update) bool {
 	return slices.ContainsFunc(u.Additions, func(addition Addition) bool {
@@ -55,9 +64,7 @@ func (a *Addition) getSign() int {
 	return sign
 }
 
-func (u *Update) assignsField(field int) bool {
-	return slices.ContainsFunc(u.Assignments, func(assignment Assignment) bool { return assignment.Field == field })
-}
+func (u *Update) assignsField(field int) bool { return u.findAssignment(field) != nil }
 
 // Combine returns the effect of previous and then next with the bounds of both, or nil if a total overflows.
 func Combine(previous, next *Update) *Update {
@@ -86,6 +93,15 @@ func Combine(previous, next *Update) *Update {
 		}
 	}
 	return total
+}
+
+// ReadNewlyAssignedFields adds the fields that u assigns and previous does not to ReadFields, so that they keep their values until the commit.
+func (u *Update) ReadNewlyAssignedFields(previous *Update) {
+	for _, assignment := range u.Assignments {
+		if !previous.assignsField(assignment.Field) {
+			u.ReadFields = appendUnique(u.ReadFields, assignment.Field)
+		}
+	}
 }
 
 // GetFieldMask returns the fields that u changes, as a segment.FieldMask.

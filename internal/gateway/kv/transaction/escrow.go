@@ -2,6 +2,7 @@ package transaction
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -25,6 +26,15 @@ const (
 type escrowUpdate struct {
 	*escrow.Update
 	message *storepb.EscrowUpdate
+	// published is nil for the first update of a row. Otherwise it is the total with the values that its assignments replace.
+	published *escrow.Update
+}
+
+func (u *escrowUpdate) encodePublished() []byte {
+	if u.published == nil {
+		return u.message.Update
+	}
+	return u.published.Encode()
 }
 
 // escrowUpdates has the updates of the finished statements. It is only appended to, so a copy is a savepoint.
@@ -67,6 +77,10 @@ func (t *Transaction) reserveRow(ctx context.Context, key, program []byte) error
 		if total, program = escrow.Combine(previous.Update, total), nil; total == nil {
 			return nil
 		}
+		// The published rows of the previous updates need the values that the commit would find in these fields.
+		if t.statement.IsEscrowUpdatePublished && t.acceptsEvents {
+			total.ReadNewlyAssignedFields(previous.Update)
+		}
 	}
 	rowRead := &storepb.RowRead{Program: program, EscrowUpdate: total.Encode()}
 	if err := t.acquireRow(ctx, storepb.LockEscrow, key, rowRead); err != nil {
@@ -80,14 +94,15 @@ func (t *Transaction) reserveRow(ctx context.Context, key, program []byte) error
 	if row.LockedRow == nil {
 		return nil
 	}
-	row.reservation = escrowUpdate{total, &storepb.EscrowUpdate{Key: row.key, Update: rowRead.EscrowUpdate}}
+	row.reservation = escrowUpdate{Update: total, message: &storepb.EscrowUpdate{Key: row.key, Update: rowRead.EscrowUpdate}}
 	if row.IsSettled && len(row.Value) <= maxSettledValueBytes {
 		row.reservation.message.SettledValue = row.Value
 	}
 	if previous == nil {
 		return nil
 	}
-	if fields := escrow.ParseRow(row.Value); fields.HasFields(previous.Update) && fields.Apply(previous.Update) {
+	if fields := escrow.ParseRow(row.Value); fields.HasFields(total) && fields.Apply(previous.Update) {
+		row.reservation.published = fields.RecordReplacedValues(total, cmp.Or(previous.published, previous.Update))
 		row.Value = fields.Encode()
 	} else {
 		t.ForgetLockedRow()
@@ -117,14 +132,14 @@ func (t *Transaction) useReservation(key []byte) bool {
 	return isReserved
 }
 
-// FindEscrowUpdate returns the encoded total of the transaction's escrow updates of key, or nil. isCurrent reports that the statement's
-// Put of key is one of them.
+// FindEscrowUpdate returns the total of the transaction's escrow updates of key, encoded for an event, or nil. isCurrent reports that the
+// statement's Put of key is one of them.
 func (t *Transaction) FindEscrowUpdate(key []byte) (total []byte, isCurrent bool) {
 	if row := &t.lockedRow; row.isReservationUsed && bytes.Equal(key, row.key) {
-		return row.reservation.message.Update, true
+		return row.reservation.encodePublished(), true
 	}
 	if update := findLastUpdate(t.escrow.updates, key); update != nil {
-		return update.message.Update, false
+		return update.encodePublished(), false
 	}
 	return nil, false
 }

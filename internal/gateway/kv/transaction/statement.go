@@ -36,6 +36,8 @@ type Statement struct {
 	IsUpdateWithoutResult bool
 	// EscrowUpdate, unless nil, is the effect of a statement that reads one point and nothing else, if it puts that point.
 	EscrowUpdate *escrow.Update
+	// IsEscrowUpdatePublished reports that a publication has the table of EscrowUpdate.
+	IsEscrowUpdatePublished bool
 	// RowIndexID, unless 0, is the primary index of the rows that the statement updates or deletes. EndRow must follow each.
 	// A restart then keeps the intents of unchanged rows, if it can record them in MaxRowDigestBytes.
 	RowIndexID        uint32

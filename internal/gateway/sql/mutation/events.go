@@ -33,7 +33,7 @@ const (
 	EventInsert EventKind = iota + 1
 	EventUpdate
 	// EventEscrowUpdate is an EventUpdate that may lack the escrow updates of transactions that commit earlier. The transaction's
-	// total escrow.Update of the row, with its length, precedes the entry.
+	// total escrow.Update of the row, in the form for escrow.Row.Rebase and with its length, precedes the entry.
 	EventEscrowUpdate
 	// EventDelete has the former key, and a value only if the key does not hold the replica identity.
 	EventDelete

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -270,6 +271,36 @@ func TestEscrowUpdateArrivesWithCommittedValue(t *testing.T) {
 			}
 		}
 		require.Equal(t, append(expected, "commit"), readChanges(t, first, "shop"), statements)
+	}
+}
+
+func TestEscrowUpdateArrivesWithTimestampThatALaterOneReplaces(t *testing.T) {
+	t.Parallel()
+	started := sqltest.StartCluster(t)
+	first, second := sqltest.Connect(t, started.DSNs[0]), sqltest.Connect(t, started.DSNs[1])
+	first.MustRun(`CREATE TABLE products (id int PRIMARY KEY, stock int NOT NULL, sold_at timestamp); ALTER TABLE products ALTER stock SET (escrow = true);
+		INSERT INTO products VALUES (1, 1000, NULL); CREATE PUBLICATION shop FOR TABLE products`)
+	first.MustRun("SELECT pg_create_logical_replication_slot('main', 'pgoutput')")
+	const sell = "UPDATE products SET stock = stock - 1 WHERE id = 1; "
+	sellInYear := func(year int) string {
+		return fmt.Sprintf("UPDATE products SET stock = stock - 1, sold_at = '%d-01-01' WHERE id = 1; ", year)
+	}
+	for statements, expectedYears := range map[string][]string{
+		sellInYear(2002): {"2002"},
+		sell + sellInYear(2002) + sell + sellInYear(2003):                         {"2001", "2002", "2002", "2003"},
+		sellInYear(2002) + "UPDATE products SET stock = 500":                      {"2002", "2002"},
+		"SAVEPOINT s; " + sellInYear(2002) + "ROLLBACK TO s; " + sellInYear(2003): {"2003"},
+	} {
+		first.MustRun(sellInYear(2000))
+		readChanges(t, first, "shop")
+		first.MustRun("BEGIN; " + sell)
+		second.MustRun(sellInYear(2001))
+		first.MustRun(statements)
+		// Its commit would precede all of the transaction's updates.
+		second.Expect("SET lock_timeout = '100ms'; "+sellInYear(2009), "SET\nERROR 55P03")
+		first.MustRun("COMMIT")
+		years := regexp.MustCompile(`\b20\d\d\b`).FindAllString(strings.Join(readChanges(t, first, "shop"), " "), -1)
+		require.Equal(t, append([]string{"2001", "2001"}, expectedYears...), years, statements)
 	}
 }
 

@@ -37,6 +37,7 @@ func (p *portal) beginWrites(plan *cachedPlan) error {
 	}
 	if plan.Mutation != nil {
 		options.EscrowUpdate = plan.Mutation.Escrow.Evaluate(&p.context)
+		options.IsEscrowUpdatePublished = options.EscrowUpdate != nil && p.transaction.IsPublished(plan.Mutation.Table)
 	}
 	if (plan.Kind == planner.Update || plan.Kind == planner.Delete) && !hasLocks && plan.Parts == nil && options.SingleRowKind == 0 {
 		options.RowIndexID = plan.Mutation.Table.GetPrimaryIndex().Layout.IndexID

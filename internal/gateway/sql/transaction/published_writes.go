@@ -60,6 +60,11 @@ func (t *Transaction) isNewInSchema(tableID uint32) bool {
 	return t.schemaChanges != nil && (t.schemaChanges.HasCreated(tableID) || t.schemaChanges.HasMoved(tableID))
 }
 
+// IsPublished reports whether a publication of the statement's catalog has table.
+func (t *Transaction) IsPublished(table *catalog.Table) bool {
+	return t.schema.GetPublishedDefinition(table).IsPublished()
+}
+
 // GetEventSource precedes a statement's writes of table.
 func (t *Transaction) GetEventSource(table *catalog.Table) (source mutation.EventSource) {
 	definition, published := t.schema.GetPublishedDefinition(table), &t.effects.written.published
