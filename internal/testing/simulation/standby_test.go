@@ -228,6 +228,21 @@ func TestStandbyExportsItsLagUntilThePromotion(t *testing.T) {
 	})
 }
 
+func TestPromotionWaitsForASlowStandby(t *testing.T) {
+	runArchiveTest(t, day, func(primary *archiveTest) {
+		t, standby := primary.t, primary.startStandby()
+		for _, gateway := range standby.gateways {
+			for _, store := range standby.stores {
+				standby.network.HoldLink(Link{gateway.address, store.address}, 25*time.Second)
+			}
+		}
+		primary.insertRow()
+		time.Sleep(3 * time.Second)
+		require.NoError(t, standby.admin.Promote(t.Context(), false))
+		require.Equal(t, primary.summarize("t"), standby.summarize("t"))
+	})
+}
+
 func TestPromotionThatMeetsDamageLeavesThePrimaryArchiving(t *testing.T) {
 	runArchiveTest(t, day, func(primary *archiveTest) {
 		t, standby := primary.t, primary.startStandby()

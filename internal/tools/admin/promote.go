@@ -11,8 +11,12 @@ import (
 	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
-// promotionProblemTimeout is how long a promotion waits for a standby that cannot read its archive.
-const promotionProblemTimeout = 15 * time.Second
+const (
+	// promotionProblemTimeout is how long a promotion waits for a standby that reports a problem, or nothing.
+	promotionProblemTimeout = 15 * time.Second
+	// promotionProgressTimeout is how long it waits for any other. A distant one applies no file while it overtakes a live primary.
+	promotionProgressTimeout = time.Minute
+)
 
 // Promote makes a standby writable. Unless isForced, the standby first applies the rest of its archive, and ends it for the primary.
 func (c *Client) Promote(ctx context.Context, isForced bool) error {
@@ -31,19 +35,25 @@ func (c *Client) Promote(ctx context.Context, isForced bool) error {
 	callContext, cancel := context.WithTimeout(ctx, metaTimeout)
 	defer cancel()
 	_, err = c.meta.EditSlot(callContext, action, slots[0])
-	for progress, progressTime := slots[0].Progress, time.Now(); err == nil; err = wait.Sleep(ctx, pollInterval) {
+	for previous, progressTime, healthyTime := slots[0], time.Now(), time.Now(); err == nil; err = wait.Sleep(ctx, pollInterval) {
 		if slots, err = c.listSlots(ctx); len(slots) == 0 || slots[0].Kind != metapb.SlotKind_SLOT_KIND_STANDBY {
 			return err
 		}
-		if slots[0].Progress != progress {
-			progress, progressTime = slots[0].Progress, time.Now()
-		} else if time.Since(progressTime) > promotionProblemTimeout {
-			if slots[0].State == metapb.SlotDetached {
-				return fmt.Errorf("no gateway has completed the promotion within %s; the first one that is available will", promotionProblemTimeout)
-			}
-			return fmt.Errorf("the standby has not reached the end of %s (%s). It is promoted when it does; --force promotes it now, without the rest",
-				slots[0].Name, cmp.Or(slots[0].Problem, "it has applied no log file for "+promotionProblemTimeout.String()))
+		slot := slots[0]
+		if slot.Progress != previous.Progress {
+			progressTime, healthyTime = time.Now(), time.Now()
+		} else if slot.Revision != previous.Revision && slot.Problem == "" && slot.State != metapb.SlotDetached {
+			healthyTime = time.Now()
 		}
+		previous = slot
+		if time.Since(healthyTime) <= promotionProblemTimeout && time.Since(progressTime) <= promotionProgressTimeout {
+			continue
+		}
+		if slot.State == metapb.SlotDetached {
+			return fmt.Errorf("no gateway has completed the promotion within %s; the first one that is available will", promotionProblemTimeout)
+		}
+		return fmt.Errorf("the standby has not reached the end of %s (%s). It is promoted when it does; --force promotes it now, without the rest", slot.Name,
+			cmp.Or(slot.Problem, fmt.Sprintf("it has applied no log file for %s; stop the primary if that is running", time.Since(progressTime).Truncate(time.Second))))
 	}
 	return err
 }
