@@ -59,6 +59,11 @@ func (u *Update) Opposes(other *Update) bool {
 	})
 }
 
+// AssignsFieldReadBy reports whether u and reader exclude each other through the ReadFields of reader.
+func (u *Update) AssignsFieldReadBy(reader *Update) bool {
+	return slices.ContainsFunc(reader.ReadFields, u.assignsField)
+}
+
 func (a *Addition) getSign() int {
 	sign, _ := a.Delta.compare(a.Delta.Subtract(a.Delta))
 	return sign

@@ -31,6 +31,8 @@ type escrowAcquisition struct {
 	version        *layout.Entry
 	removalCount   uint32
 	spilledHolders []holder
+	// excludingIDs has the transactions of the last summary that assign a field which update reads, or the reverse.
+	excludingIDs []uint64
 	// hasFields reports that the update applies to the row of the last verdict, apart from its bounds.
 	hasFields bool
 	// isLastPoll reports that the request's wait has ended, so that a refusal is its answer.
@@ -233,7 +235,7 @@ type escrowSummary struct {
 // nil if e.version has to be read first.
 func (e *escrowAcquisition) summarizeLocked() (summary *escrowSummary, ownReservations []escrow.Reservation) {
 	t, key, state := e.table, e.write.Key, &e.table.escrowState
-	summary = &escrowSummary{}
+	summary, e.excludingIDs = &escrowSummary{}, nil
 	switch table := t.group.GetIntents(); {
 	case table.ReadEscrowState(key, state, true):
 		summary.Row, summary.baseTimestamp = state.BuildRow(), state.GetBaseTimestamp()
@@ -257,8 +259,11 @@ func (e *escrowAcquisition) summarizeLocked() (summary *escrowSummary, ownReserv
 	for _, reservation := range state.Reservations {
 		if reservation.TransactionID == e.Transaction.Id {
 			ownReservations = append(ownReservations, reservation)
-		} else {
-			others = append(others, reservation)
+			continue
+		}
+		others = append(others, reservation)
+		if reservation.AssignsFieldReadBy(e.update) || e.update.AssignsFieldReadBy(reservation.Update) {
+			e.excludingIDs = append(e.excludingIDs, reservation.TransactionID)
 		}
 	}
 	summary.AddReservations(others...)

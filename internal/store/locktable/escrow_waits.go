@@ -1,6 +1,7 @@
 package locktable
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,6 +24,9 @@ type uncertainWaits struct {
 	// update is that of the last poll, at pollTime.
 	update   *escrow.Update
 	pollTime time.Time
+	// reader, polled at readerPollTime, is the last update of a holder that waits for the assignments of others.
+	reader         *escrow.Update
+	readerPollTime time.Time
 	// holdStartTime is when the first opposing update passed them, in the transaction with passedID.
 	holdStartTime time.Time
 	passedID      uint64
@@ -55,10 +59,18 @@ func (e *escrowAcquisition) checkUncertaintyLocked() *storepb.Outcome {
 		return nil
 	}
 	waits.update, waits.pollTime = e.update, time.Now()
+	if locked := e.table.keys[string(e.write.Key)]; locked != nil && locked.uncertain != waits && len(e.excludingIDs) > 0 {
+		locked.uncertain = cmp.Or(locked.uncertain, &uncertainWaits{})
+		locked.uncertain.reader, locked.uncertain.readerPollTime = e.update, time.Now()
+	}
 	if !e.isLastPoll {
 		return e.newRefusal(nil)
 	}
 	holders := append(e.table.listHolders(e.write.Key), e.spilledHolders...)
+	if len(e.excludingIDs) > 0 {
+		// No outcome of another holder ends this wait.
+		holders = slices.DeleteFunc(holders, func(h holder) bool { return !slices.Contains(e.excludingIDs, h.transaction.Id) })
+	}
 	if time.Duration(e.WaitMilliseconds)*time.Millisecond < maxWait/2 {
 		holders = holders[:min(len(holders), maxEarlyHolderCount)]
 	}
@@ -66,14 +78,15 @@ func (e *escrowAcquisition) checkUncertaintyLocked() *storepb.Outcome {
 }
 
 // mustYieldToUncertainLocked ends a sell-out beside a stream of refunds. Each refund lets one more checkout reserve, so the others
-// would stay uncertain for as long as the stream lasts.
+// would stay uncertain for as long as the stream lasts. So would a reader beside a stream of assignments.
 func (e *escrowAcquisition) mustYieldToUncertainLocked() bool {
 	locked := e.findUnheldKeyLocked()
 	if locked == nil || locked.uncertain == nil {
 		return false
 	}
 	waits := locked.uncertain
-	if time.Since(waits.pollTime) >= requeueTimeout || !e.update.Opposes(waits.update) {
+	delaysReader := time.Since(waits.readerPollTime) < requeueTimeout && e.update.AssignsFieldReadBy(waits.reader)
+	if !delaysReader && (time.Since(waits.pollTime) >= requeueTimeout || !e.update.Opposes(waits.update)) {
 		return false
 	}
 	elapsed := time.Since(waits.holdStartTime)

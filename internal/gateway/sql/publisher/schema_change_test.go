@@ -7,9 +7,11 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/jackc/pglogrepl"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/testing/clustertest"
@@ -302,6 +304,26 @@ func TestEscrowUpdateArrivesWithTimestampThatALaterOneReplaces(t *testing.T) {
 		years := regexp.MustCompile(`\b20\d\d\b`).FindAllString(strings.Join(readChanges(t, first, "shop"), " "), -1)
 		require.Equal(t, append([]string{"2001", "2001"}, expectedYears...), years, statements)
 	}
+}
+
+// Two holders of the row wait for the assignment of a third, and not for each other.
+func TestLaterAssignmentsOfPublishedRowDoNotDeadlock(t *testing.T) {
+	t.Parallel()
+	dsn := sqltest.StartCluster(t).DSNs[0]
+	assigner := sqltest.Connect(t, dsn)
+	assigner.MustRun(`CREATE TABLE products (id int PRIMARY KEY, stock int NOT NULL, sold_at timestamp); ALTER TABLE products ALTER stock SET (escrow = true);
+		INSERT INTO products VALUES (1, 1000, NULL); CREATE PUBLICATION shop FOR TABLE products`)
+	const assign = "UPDATE products SET stock = stock - 1, sold_at = now() WHERE id = 1"
+	assigner.MustRun("BEGIN; " + assign)
+	waiters := []*sqltest.Client{sqltest.Connect(t, dsn), sqltest.Connect(t, dsn)}
+	for _, waiter := range waiters {
+		waiter.MustRun("BEGIN; SET LOCAL lock_timeout = '3s'; UPDATE products SET stock = stock - 1 WHERE id = 1; SAVEPOINT s")
+	}
+	var tasks sync.WaitGroup
+	for _, waiter := range waiters {
+		tasks.Go(func() { assert.Equal(t, "ERROR 55P03", waiter.Run(assign)) })
+	}
+	tasks.Wait()
 }
 
 // A subscriber finds a row without a key by the label that its writer has seen.
