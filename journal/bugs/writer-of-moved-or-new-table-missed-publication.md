@@ -5,4 +5,4 @@
 - **Cause:** The publication locks only the tables of the committed catalog, so no lock brought its commit to the gateway's view. `TRUNCATE` compared publications only when it took a lock, and for the committed schema. A commit without events is decoded from its index entries.
 - **Fix:** A write or `TRUNCATE` of such a table refreshes the view and then compares publications. A commit that has written a moved table always has an event.
 - **Test:** `TestWriterOfMovedOrNewTableNoticesPublication`.
-- **Cost:** One call to meta for each statement that writes a table which its transaction has created or moved.
+- **Cost:** One call to meta for each statement that writes a table which its transaction has created or moved. On a loaded machine, 2,000 such inserts took 3.9, 5.4, 4.5 and 4.3 s, against 3.0, 4.3, 6.5 and 3.7 s.
