@@ -40,6 +40,11 @@ func (b *binder) bindGroupingCall(s *scope, node *pg.GroupingFunc) (expr.Expr, e
 	if err == nil && s.findAggregateScope(logical.GetInputSlots(arguments...)).level != s.level {
 		return nil, newUnsupportedError(node.Location, "GROUPING of the columns of an outer query")
 	}
+	for _, earlier := range s.groupingCalls {
+		if err == nil && slices.EqualFunc(earlier.arguments, arguments, expr.AreEqual) {
+			return earlier.result, nil
+		}
+	}
 	call := groupingCall{result: b.slots.Add("grouping", types.Int4), arguments: arguments, location: getLocation(node.Args[0])}
 	s.groupingCalls = append(s.groupingCalls, call)
 	return call.result, err
@@ -132,9 +137,9 @@ type groupingExpansion struct {
 	*binder
 	result *boundSelect
 	sets   *plan.Values
-	// keys are the expressions of the group keys, and copies their replacements.
-	keys   []expr.Expr
-	copies []*expr.Column
+	// writtenKeys are the expressions of the group keys, keys those with their USING columns expanded, and copies their replacements.
+	writtenKeys, keys []expr.Expr
+	copies            []*expr.Column
 	// copyOfSlot has the copy of each key by the key's own slot.
 	copyOfSlot logical.Renaming
 }
@@ -182,7 +187,8 @@ func (e *groupingExpansion) copyKeys() error {
 		if err != nil {
 			return err
 		}
-		e.keys = append(e.keys, e.result.expandMergedColumns(e.result.expandSlot(column)))
+		written := e.result.expandSlot(column)
+		e.writtenKeys, e.keys = append(e.writtenKeys, written), append(e.keys, e.result.expandMergedColumns(written))
 		copied := e.defineReplacement(column, value)
 		e.copies, e.copyOfSlot[key.Slot] = append(e.copies, copied), copied.Slot
 	}
@@ -195,7 +201,12 @@ func (e *groupingExpansion) defineReplacement(original *expr.Column, value expr.
 	return column
 }
 
+// findKey prefers the key that is written as value, since a USING column and the COALESCE of its sides can be two keys.
 func (e *groupingExpansion) findKey(value expr.Expr) int {
+	index := slices.IndexFunc(e.writtenKeys, func(key expr.Expr) bool { return expr.AreEqual(key, value) })
+	if index >= 0 || len(e.result.mergedValues) == 0 {
+		return index
+	}
 	value = e.result.expandMergedColumns(value)
 	return slices.IndexFunc(e.keys, func(key expr.Expr) bool { return expr.AreEqual(key, value) })
 }
@@ -271,18 +282,24 @@ func (e *groupingExpansion) defineVolatileInputs() (slots logical.SlotSet, err e
 	return slots, nil
 }
 
+// replaceKey returns the copy of the key that node is, the sides of a USING column over their copies, or nil.
+func (e *groupingExpansion) replaceKey(node expr.Expr) expr.Expr {
+	// As in PostgreSQL, a constant is a key only where GROUP BY refers to it.
+	if index := e.findKey(node); index >= 0 && !isConstant(node) {
+		return e.copies[index]
+	}
+	if column, isColumn := node.(*expr.Column); isColumn {
+		return expr.Rewrite(e.result.mergedValues[column.Slot], e.replaceKey)
+	}
+	return nil
+}
+
 // replaceKeys makes the clauses after the grouping read the copies of the keys.
 func (e *groupingExpansion) replaceKeys() error {
 	result, query := e.result, e.result.query
 	var read logical.SlotSet
 	replaceInExpression := func(root expr.Expr) expr.Expr {
-		root = expr.Rewrite(result.expandMergedColumns(root), func(node expr.Expr) expr.Expr {
-			// As in PostgreSQL, a constant is a key only where GROUP BY refers to it.
-			if index := e.findKey(node); index >= 0 && !isConstant(node) {
-				return e.copies[index]
-			}
-			return nil
-		})
+		root = expr.Rewrite(root, e.replaceKey)
 		read.AddExpression(root)
 		return root
 	}

@@ -80,6 +80,8 @@ SELECT id, count(*) FROM full_orders o FULL JOIN full_refunds r USING (id) GROUP
 SELECT id, count(*) FROM full_orders o FULL JOIN (full_refunds r FULL JOIN full_orders p USING (id)) USING (id) GROUP BY CUBE (o.id, r.id, p.id) ORDER BY 1, 2;
 SELECT id, count(*) FROM full_orders o FULL JOIN (full_refunds r FULL JOIN full_orders p USING (id) CROSS JOIN (SELECT 1) one) j USING (id) GROUP BY CUBE (o.id, j.id) ORDER BY 1, 2;
 SELECT a, b, count(*) FROM (SELECT id AS a, id AS b FROM full_orders) o FULL JOIN full_refunds r ON a = r.id GROUP BY GROUPING SETS (a, b) ORDER BY 1, 2, 3;
+SELECT id, id + 1 FROM full_orders o FULL JOIN full_refunds r USING (id) GROUP BY GROUPING SETS (coalesce(o.id, r.id), id) ORDER BY 1, 2;
+SELECT DISTINCT grouping(id), grouping(id, id + 1) FROM full_orders GROUP BY ROLLUP (id, id + 1) ORDER BY grouping(id), grouping(id, id + 1);
 DROP TABLE full_orders, full_refunds;
 CREATE TABLE page_customers (id int PRIMARY KEY, name text);
 CREATE TABLE page_orders (id int PRIMARY KEY, customer_id int, total int);
