@@ -110,7 +110,9 @@ func keepArgumentTypes(root *pg.Node, previous, current *binder) (hasChanged boo
 		if operation := node.GetAExpr(); operation.GetKind() == pg.A_Expr_Kind_AEXPR_OP && isUnbound(node) {
 			operands = slices.DeleteFunc([]*pg.Node{operation.Lexpr, operation.Rexpr}, func(operand *pg.Node) bool { return operand == nil })
 		}
-		if call == nil || len(call.Arguments) != len(operands) || slices.ContainsFunc(operands, isUnbound) {
+		// PostgreSQL writes no such cast in a function with a syntax of its own, such as AT TIME ZONE.
+		hasSQLSyntax := node.GetFuncCall().GetFuncformat() == pg.CoercionForm_COERCE_SQL_SYNTAX
+		if call == nil || hasSQLSyntax || len(call.Arguments) != len(operands) || slices.ContainsFunc(operands, isUnbound) {
 			return true
 		}
 		if newCall := current.nodeCalls[node]; newCall != nil &&

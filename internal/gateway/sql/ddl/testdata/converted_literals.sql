@@ -244,3 +244,7 @@ INSERT INTO literals VALUES (2.5, 2, 1)
 INSERT INTO literals VALUES (2, 3.2, 1)
 INSERT INTO literals VALUES (2, 2, 2.1)
 DROP TABLE literals
+CREATE TABLE literals (starts_at date CHECK (starts_at AT TIME ZONE 'Asia/Tokyo' < '2020-01-02')); ALTER TABLE literals ALTER starts_at TYPE timestamp
+INSERT INTO literals VALUES ('2020-01-02')
+INSERT INTO literals VALUES ('2020-01-03')
+DROP TABLE literals
