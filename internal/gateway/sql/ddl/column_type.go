@@ -110,7 +110,7 @@ func (s *statement) applyTypeChange(table, next *catalog.Table, change typeChang
 	if sequence := &column.SequenceObject; !sequence.IsSerial || sequence.SizeBytes == int(column.Type.Size()) {
 		sequence.SizeBytes = 0
 	}
-	if column.Identity != catalog.IdentityNone && !column.SequenceObject.IsSerial && column.Type.IsInteger() {
+	if column.Identity != catalog.IdentityNone && column.SequenceObject.SizeBytes == 0 && column.Type.IsInteger() {
 		column.Sequence.ChangeSize(int(column.Type.Size()))
 	}
 	if !change.keepsValues {

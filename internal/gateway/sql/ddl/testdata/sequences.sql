@@ -112,3 +112,7 @@ INSERT INTO reversed_items DEFAULT VALUES
 ALTER TABLE reversed_items ALTER id TYPE bigint
 SELECT min_value, max_value FROM pg_sequences WHERE sequencename = 'reversed_items_id_seq'
 DROP TABLE reversed_items; DROP SEQUENCE reversed
+CREATE TABLE widened (id serial); ALTER SEQUENCE widened_id_seq MAXVALUE 2147483647
+ALTER TABLE widened ALTER id TYPE bigint; ALTER SEQUENCE widened_id_seq AS bigint
+SELECT setval('widened_id_seq', 2147483647), nextval('widened_id_seq')
+DROP TABLE widened
