@@ -9,28 +9,36 @@ import (
 // it has sent Sync or Flush, but it may expect the statement to run.
 const syncWaitTimeout = time.Second
 
-// IsSyncNext implements session.Client. It looks past the messages that cannot fail.
-func (c *connection) IsSyncNext(mayWait bool) bool {
+// IsSyncNext implements session.Client.
+func (c *connection) IsSyncNext(mayWait bool) bool { return c.peekRequestType(mayWait) == messageSync }
+
+// HasQueuedRequest implements session.Client.
+func (c *connection) HasQueuedRequest() bool {
+	messageType := c.peekRequestType(false)
+	return messageType != 0 && messageType != messageSync
+}
+
+// peekRequestType returns the type of the next message that can affect the transaction, or 0 if none has arrived.
+// It looks past the messages that cannot fail.
+func (c *connection) peekRequestType(mayWait bool) byte {
 	for offset := 0; ; {
 		header := c.peekInput(offset, headerBytes, mayWait)
 		if header == nil {
-			return false
+			return 0
 		}
 		bodyBytes := int(binary.BigEndian.Uint32(header[1:])) - lengthBytes
-		switch header[0] {
-		case messageSync:
-			return true
+		switch messageType := header[0]; messageType {
 		case messageFlush:
 			if bodyBytes != 0 {
-				return false
+				return messageType
 			}
 			mayWait = false
 		case messageClose:
 			if _, _, err := decodeTarget(c.peekInput(offset+headerBytes, max(bodyBytes, 0), mayWait)); err != nil {
-				return false
+				return messageType
 			}
 		default:
-			return false
+			return messageType
 		}
 		offset += headerBytes + bodyBytes
 	}

@@ -171,6 +171,7 @@ func (s *sqlSession) SendCompletion(command string, rowCount int64) error {
 }
 
 func (s *sqlSession) IsSyncNext(bool) bool             { return s.isSyncNext }
+func (s *sqlSession) HasQueuedRequest() bool           { return !s.isSyncNext }
 func (*sqlSession) BeginWait()                         {}
 func (*sqlSession) EndWait()                           {}
 func (*sqlSession) SetInterrupted(bool)                {}

@@ -55,6 +55,8 @@ type Client interface {
 	// IsSyncNext reports whether the next message that can affect the transaction is a Sync. If mayWait is
 	// set, it waits for that message unless the client has asked for output.
 	IsSyncNext(mayWait bool) bool
+	// HasQueuedRequest reports whether that message has arrived, and is not a Sync.
+	HasQueuedRequest() bool
 	// BeginRows precedes the rows of one execution. formats is interpreted by GetFormat.
 	BeginRows(columns []planner.ResultColumn, formats []types.Format, environment *types.Environment)
 	// SendRow buffers the first len(columns) values of row. If isFull is set, Flush must follow.

@@ -23,7 +23,8 @@ var queryCommands = [...]string{
 	planner.Select: "SELECT", planner.Insert: "INSERT 0", planner.Update: "UPDATE", planner.Delete: "DELETE",
 }
 
-func (p *portal) execute(maxRowCount int64, isSyncNext bool) (err error) {
+// execute runs the portal. isTagAwaited reports that the client may read the command tag before it sends another statement.
+func (p *portal) execute(maxRowCount int64, isSyncNext, isTagAwaited bool) (err error) {
 	text := p.prepared.text
 	p.keyCount, p.isCommitted = 0, false
 	p.counters, p.indexSizes = nil, nil
@@ -36,7 +37,7 @@ func (p *portal) execute(maxRowCount int64, isSyncNext bool) (err error) {
 			p.portals.startOthers(p)
 		}
 		p.transaction.BeginStatement()
-		err = p.run(maxRowCount, isSyncNext)
+		err = p.run(maxRowCount, isSyncNext, isTagAwaited)
 		p.transaction.EndStatement()
 		if p.slots != nil {
 			err = p.slots.EndStatement(p.getContext(), err)
@@ -54,13 +55,13 @@ func (p *portal) execute(maxRowCount int64, isSyncNext bool) (err error) {
 	return nil
 }
 
-func (p *portal) run(maxRowCount int64, isSyncNext bool) (err error) {
+func (p *portal) run(maxRowCount int64, isSyncNext, isTagAwaited bool) (err error) {
 	if !p.isStarted {
 		err = p.startAdmitted(isSyncNext && p.transaction.GetStatus() == transaction.StatusIdle)
 		p.transaction.ResumeUpdates()
 	}
 	if err == nil {
-		err = p.sendResult(maxRowCount, isSyncNext)
+		err = p.sendResult(maxRowCount, isSyncNext, isTagAwaited)
 	}
 	if err != nil {
 		p.fail()
@@ -214,14 +215,14 @@ func (p *portal) getQueryOptions(isWriting, isAnalyzed bool) exec.Options {
 	return options
 }
 
-func (p *portal) sendResult(maxRowCount int64, isSyncNext bool) error {
+func (p *portal) sendResult(maxRowCount int64, isSyncNext, isTagAwaited bool) error {
 	if p.columns == nil && p.finalError != nil {
 		return p.finalError
 	} else if p.columns == nil {
 		if p.command != "" {
 			p.finalError = errPortalFinished
 		}
-		return p.sendCompletion(isSyncNext)
+		return p.sendCompletion(isSyncNext, isTagAwaited)
 	}
 	p.client.BeginRows(p.columns, p.resultFormats, &p.context.Environment)
 	ctx := p.getContext()
@@ -244,7 +245,7 @@ func (p *portal) sendResult(maxRowCount int64, isSyncNext bool) error {
 			if p.countsSentRows {
 				p.rowCount = sentCount
 			}
-			return p.sendCompletion(isSyncNext)
+			return p.sendCompletion(isSyncNext, isTagAwaited)
 		case ctx.Err() != nil && !p.isCommitted:
 			return p.backend.GetCancellation()
 		}
@@ -262,9 +263,9 @@ func (p *portal) sendResult(maxRowCount int64, isSyncNext bool) error {
 	}
 }
 
-func (p *portal) sendCompletion(isSyncNext bool) error {
-	if isSyncNext {
-		if err := p.transaction.ConfirmLocksBeforeCompletion(p.getContext()); err != nil {
+func (p *portal) sendCompletion(isSyncNext, isTagAwaited bool) error {
+	if isSyncNext || isTagAwaited {
+		if err := p.transaction.ConfirmLocksBeforeCompletion(p.getContext(), isSyncNext); err != nil {
 			return err
 		}
 	}

@@ -38,7 +38,7 @@ func (s *Session) ExecuteText(text string) error {
 		}
 		if err == nil {
 			// Several statements form a transaction block, in which even the last can declare a cursor.
-			err = p.execute(0, i == len(parsed)-1 && (i == 0 || s.textStatement.utility.GetDeclareCursorStmt() == nil))
+			err = p.execute(0, i == len(parsed)-1 && (i == 0 || s.textStatement.utility.GetDeclareCursorStmt() == nil), i == len(parsed)-1)
 		}
 	}
 	if err != nil {
@@ -69,7 +69,7 @@ func (s *Session) Execute(portalName []byte, maxRowCount int64) error {
 	if err != nil {
 		return err
 	}
-	return p.execute(maxRowCount, p.isLastBeforeSync())
+	return p.execute(maxRowCount, p.isLastBeforeSync(), !s.client.HasQueuedRequest())
 }
 
 // isLastBeforeSync reports whether an implicit transaction can commit, and be retried, with the portal's statement.

@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 )
@@ -26,6 +29,18 @@ func TestLostAdvisoryLocksFailSchemaChangesAndImports(t *testing.T) {
 	// No command tag precedes the error.
 	holder.Expect("COPY numbers TO STDOUT", "\nERROR 55000")
 	holder.Expect("SELECT 1; SET application_name = 'report'", "1\nERROR 55000")
+	// Nor does one that the client reads before it sends Sync.
+	pipeline := holder.StartPipeline(t.Context())
+	pipeline.SendQueryParams("TABLE numbers", nil, nil, nil, nil)
+	pipeline.SendFlushRequest()
+	require.NoError(t, pipeline.Flush())
+	result, err := pipeline.GetResults()
+	if rows, hasRows := result.(*pgconn.ResultReader); hasRows {
+		_, err = rows.Close()
+	}
+	assert.Equal(t, pgerrcode.ObjectNotInPrerequisiteState, sqltest.GetCode(err))
+	require.NoError(t, pipeline.Sync())
+	require.NoError(t, pipeline.Close())
 	holder.Expect("CREATE INDEX ON numbers (value)", "ERROR 55000")
 	holder.Expect("CALL ordex_join_import('numbers', 0, 1, 1, 'fingerprint')", "ERROR 55000")
 	for _, call := range []string{"pg_try_advisory_lock(1)", "pg_try_advisory_xact_lock(1)", "setval('counter', 500)"} {

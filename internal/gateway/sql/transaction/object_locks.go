@@ -120,13 +120,14 @@ func (t *Transaction) LockSequence(ctx context.Context, id uint32) error {
 	return t.useSequenceAtVersion3(ctx, id)
 }
 
-// ConfirmLocksBeforeCompletion precedes the command tag of an implicit transaction's last statement, which a client takes for its success.
-func (t *Transaction) ConfirmLocksBeforeCompletion(ctx context.Context) error {
+// ConfirmLocksBeforeCompletion precedes a command tag that a client may take for the success of an implicit transaction.
+// Unless the statement isLast, the commit confirms the locks again.
+func (t *Transaction) ConfirmLocksBeforeCompletion(ctx context.Context, isLast bool) error {
 	if t.GetStatus() != StatusIdle || t.HasChanges() {
 		return nil
 	}
 	err := t.confirmLocks(ctx)
-	t.locks.needsConfirmation = t.locks.needsConfirmation && err != nil
+	t.locks.needsConfirmation = t.locks.needsConfirmation && (err != nil || !isLast)
 	return err
 }
 
