@@ -202,7 +202,10 @@ func (s *storeSurvey) buildCommand(ctx context.Context) *metapb.BeginRecoveryCom
 			var applied *storepb.InspectReply
 			if len(found.Replicas) > 0 {
 				applied = s.inspectReplica(ctx, found.Replicas[0].Node.Address, groupID)
-				if !found.IsComplete && found.Position == position && !slices.Contains(dropped.GroupIds, groupID) && s.mayLackMovedKeys(found.Replicas, holders) {
+				if slices.Contains(dropped.GroupIds, groupID) {
+					// Its replica was about to be deleted. Its recorded stores may have been removed, and none has a key that it needs.
+					storeIDs = slices.Concat(reportingIDs, storeIDs)
+				} else if !found.IsComplete && found.Position == position && s.mayLackMovedKeys(found.Replicas, holders) {
 					last := found.Replicas[0].State.GetLast()
 					position = replication.Position{Term: last.GetTerm(), Index: last.GetIndex() + 1}
 				}

@@ -340,6 +340,31 @@ func TestRecoveryFromBeforeAShrinkOpensTablesWithEmptyRanges(t *testing.T) {
 	assert.Equal(t, rowCount, f.queryInteger("SELECT count(note) FROM items"))
 }
 
+// Meta can be lost between the drop of a group and the deletion of its last replica.
+func TestRecoveryAssignsADroppedGroupWithAReplicaToRunningStores(t *testing.T) {
+	f := newMetaLossFixture(t, 6)
+	f.stopMetaSurvivor()
+	kept, holder, removed := f.cluster.Stores[:3], f.cluster.Stores[3], f.cluster.Stores[4:]
+	storeIDs, err := f.FindStores(t.Context(), []string{holder.Address, removed[0].Address, removed[1].Address})
+	require.NoError(t, err)
+	holder.Kill()
+	require.NoError(t, f.Decommission(t.Context(), storeIDs, nil))
+	f.waitUntil(func(status *admin.Status) bool { return status.GroupCount == 3 })
+	for _, store := range removed {
+		<-store.Exited()
+	}
+	f.waitForDroppedGroups(kept, 3)
+	plan, _ := f.loseMetaQuorum()
+	f.start(holder)
+	require.NoError(t, f.BeginRecovery(t.Context(), plan))
+	for _, group := range f.getStatus().Groups {
+		assert.NotContains(t, group.StoreIDs, storeIDs[1], "group %d", group.ID)
+		assert.NotContains(t, group.StoreIDs, storeIDs[2], "group %d", group.ID)
+	}
+	f.runRecovery(f.planRecovery())
+	assert.Equal(t, rowCount, f.queryInteger("SELECT count(note) FROM items"))
+}
+
 func TestOldMetaMembersServeNothingAfterARecovery(t *testing.T) {
 	f := newMetaLossFixture(t, 3, "--disable-balancer")
 	f.stopMetaSurvivor()
