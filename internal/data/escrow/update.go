@@ -59,9 +59,9 @@ func (u *Update) Opposes(other *Update) bool {
 	})
 }
 
-// AssignsFieldReadBy reports whether u and reader exclude each other through the ReadFields of reader.
-func (u *Update) AssignsFieldReadBy(reader *Update) bool {
-	return slices.ContainsFunc(reader.ReadFields, u.assignsField)
+// Excludes reports whether one of u and other assigns a field that the other reads.
+func (u *Update) Excludes(other *Update) bool {
+	return slices.ContainsFunc(other.ReadFields, u.assignsField) || slices.ContainsFunc(u.ReadFields, other.assignsField)
 }
 
 func (a *Addition) getSign() int {

@@ -80,7 +80,7 @@ func (e *escrowAcquisition) checkDelay(wasUncertain bool) (*storepb.Outcome, err
 	if wasUncertain {
 		refusal = e.checkUncertaintyLocked()
 	}
-	if refusal == nil && (t.mustYield(e.write.Key, e.Transaction.Id) || e.mustYieldToUncertainLocked()) {
+	if refusal == nil && (t.mustYield(e.write.Key, e.Transaction.Id) || e.mustYieldToExcludedLocked() || e.mustYieldToUncertainLocked()) {
 		refusal = e.newRefusal(nil)
 	}
 	if refusal != nil {
@@ -114,8 +114,7 @@ func (t *Table) mustYield(key []byte, transactionID uint64) bool {
 		return false
 	}
 	first, isDraining := waiters[index], false
-	drainTime := min(minDrainTime+max(time.Since(time.Unix(0, first.startTime)), 0)/2, maxDrainTime)
-	idleTime := time.Now().Add(-drainTime)
+	idleTime := time.Now().Add(-computeDrainTime(first.startTime))
 	for _, h := range t.listHolders(key) {
 		if !h.blocks(first.owner.record.Id, first.kind) {
 			continue
@@ -126,6 +125,11 @@ func (t *Table) mustYield(key []byte, transactionID uint64) bool {
 		isDraining = isDraining || h.kind == storepb.LockEscrow
 	}
 	return isDraining
+}
+
+// computeDrainTime returns the age up to which a holder counts as draining, for a wait that began at startTime in Unix nanoseconds.
+func computeDrainTime(startTime int64) time.Duration {
+	return min(minDrainTime+max(time.Since(time.Unix(0, startTime)), 0)/2, maxDrainTime)
 }
 
 func (l lock) conflictsWithEscrow() bool {
@@ -204,6 +208,9 @@ func (e *escrowAcquisition) admitAndReserve() (*storepb.LockedRow, escrow.Verdic
 		return row, escrow.Refused
 	}
 	locked.summary = summary
+	if waits := locked.uncertain; waits != nil && waits.excluded.transactionID == e.Transaction.Id {
+		waits.excluded = excludedWait{}
+	}
 	summary.AddReservations(append(ownReservations, escrow.Reservation{TransactionID: e.Transaction.Id, Update: e.update})...)
 	if own.update == nil {
 		// The lock may have been logged without the update, so the grant of that record must not cover it.
@@ -262,7 +269,7 @@ func (e *escrowAcquisition) summarizeLocked() (summary *escrowSummary, ownReserv
 			continue
 		}
 		others = append(others, reservation)
-		if reservation.AssignsFieldReadBy(e.update) || e.update.AssignsFieldReadBy(reservation.Update) {
+		if reservation.Excludes(e.update) {
 			e.excludingIDs = append(e.excludingIDs, reservation.TransactionID)
 		}
 	}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"fmt"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -11,13 +12,29 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// At every moment, some open transaction has assigned the column.
+const (
+	firstAssignment = "UPDATE products SET stock = stock - 1, sold_at = now() WHERE id = 1"
+	laterAssignment = "UPDATE products SET stock = stock - 1 WHERE id = 1; " + firstAssignment
+)
+
 func TestLaterAssignmentOfPublishedRowPassesAStreamOfOthers(t *testing.T) {
+	checkAssignmentBesideStream(t, laterAssignment, firstAssignment, 200*time.Millisecond, 5*time.Second)
+}
+
+func TestLaterAssignmentOfPublishedRowPassesAStreamOfSlowOthers(t *testing.T) {
+	checkAssignmentBesideStream(t, laterAssignment, firstAssignment, 1500*time.Millisecond, 10*time.Second)
+}
+
+func TestFirstAssignmentOfPublishedRowPassesAStreamOfLaterAssignments(t *testing.T) {
+	checkAssignmentBesideStream(t, firstAssignment, laterAssignment, 200*time.Millisecond, 5*time.Second)
+}
+
+// checkAssignmentBesideStream runs sql while, at every moment, some open transaction of streamSQL has assigned the column.
+func checkAssignmentBesideStream(t *testing.T, sql, streamSQL string, transactionDuration, lockTimeout time.Duration) {
 	runInBubble(t, func(t *testing.T) {
 		a := startArchiveCluster(t, filepath.Join(t.TempDir(), "archive"), 1)
 		a.query(`CREATE TABLE products (id int PRIMARY KEY, stock int NOT NULL, sold_at timestamp); ALTER TABLE products ALTER stock SET (escrow = true);
 			INSERT INTO products VALUES (1, 100000, NULL); CREATE PUBLICATION shop FOR TABLE products`)
-		const assign = "UPDATE products SET stock = stock - 1, sold_at = now() WHERE id = 1"
 		load, stopLoad := context.WithCancel(t.Context())
 		var clients sync.WaitGroup
 		defer clients.Wait()
@@ -25,13 +42,13 @@ func TestLaterAssignmentOfPublishedRowPassesAStreamOfOthers(t *testing.T) {
 		for range 4 {
 			clients.Go(func() {
 				for load.Err() == nil {
-					_, err := sendQuery(a.gateways[0], assign+"; SELECT pg_sleep(0.2)")
+					_, err := sendQuery(a.gateways[0], fmt.Sprintf("%s; SELECT pg_sleep(%g)", streamSQL, transactionDuration.Seconds()))
 					assert.NoError(t, err)
 				}
 			})
-			time.Sleep(50 * time.Millisecond)
+			time.Sleep(transactionDuration / 4)
 		}
-		_, err := sendQuery(a.gateways[1], "SET lock_timeout = '5s'; UPDATE products SET stock = stock - 1 WHERE id = 1; "+assign)
+		_, err := sendQuery(a.gateways[1], fmt.Sprintf("SET lock_timeout = '%s'; %s", lockTimeout, sql))
 		require.NoError(t, err)
 	})
 }
