@@ -25,3 +25,20 @@ Its loss is expected: a transaction replicates a deferred write before it reads 
 
 The first export is slower in each pair, and its cause was not traced. The checkouts of 128 clients are too, but PostgreSQL fell by as much in those runs.
 The ranges of the others overlap, so three short runs neither show nor exclude a cost of a tenth. Writes to published tables, which are logged twice, were not measured.
+
+## With the later fixes
+
+The same command, with fcff79ac. The host withheld 205 s of CPU in the third run of f912c521, and 339 s in the second of fcff79ac, which also halved PostgreSQL's checkouts.
+
+| Measure | f912c521 | fcff79ac | Ratio of the medians |
+| --- | --- | --- | --: |
+| `peak`, goodput, reads/s | 30,300; 33,700; 17,400 | 27,600; 9,670; 4,450 | 0.32 |
+| Checkouts, 16 clients, per second | 1,720; 1,900; 1,820 | 1,840; 1,280; 1,830 | 1.01 |
+| Checkouts, 128 clients, per second | 7,510; 7,470; 6,630 | 7,210; 3,940; 7,000 | 0.94 |
+| First export after the load, thousand rows/s | 448; 424; 341 | 473; 355; 420 | 0.99 |
+| A later export, thousand rows/s | 624; 617; 808 | 620; 671; 672 | 1.08 |
+| `peak` alone, four further runs with 0eb44829: goodput | 25,900; 26,700; 28,400; 29,200 | 23,900; 20,600; 25,500; 25,600 | 0.90 |
+| CPU per read in those, at half of the closed-loop rate, µs | 249; 232; 206; 203 | 271; 248; 244; 215 | 1.12 |
+
+The 4,450 is unexplained: on a quiet host, the search for the rate met two misses of a latency limit in a row, and stopped at its first step.
+The four further runs were made for that reason, and did not repeat it. They show that `peak` costs about a tenth more than in 0.4, in each pair. Its cause was not traced.

@@ -152,6 +152,9 @@ func (s *session) finishMigration(ctx context.Context, quietPeriod time.Duration
 	if err != nil {
 		return err
 	}
+	if err := s.checkLockCapacity(ctx, len(sequences.sourceNames)); err != nil {
+		return err
+	}
 	prepare := func(latest activity) error {
 		if err := writeSequences(ctx, s.target, sequences.targetNames, latest.sequences); err != nil {
 			return err

@@ -84,6 +84,18 @@ func (s *session) hasSequenceFence(ctx context.Context) (bool, error) {
 	return queryValue[bool](ctx, s.source, "SELECT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = $1)", s.getSequenceFenceName())
 }
 
+// checkLockCapacity precedes the cutover, since fenceSequences and its reversal each hold two locks per sequence in one transaction.
+func (s *session) checkLockCapacity(ctx context.Context, sequenceCount int) error {
+	required, err := queryValues[int64](ctx, s.source, `SELECT ceil(2.0 * $1::int / sum(setting::int))::bigint FROM pg_settings
+		WHERE name IN ('max_connections', 'max_prepared_transactions', 'max_wal_senders', 'max_worker_processes', 'autovacuum_max_workers')
+		HAVING current_setting('is_superuser')::boolean AND 2 * $1::int > sum(setting::int) * current_setting('max_locks_per_transaction')::int`, sequenceCount)
+	if err == nil && len(required) > 0 {
+		return fmt.Errorf("the source's lock table is too small for its %d sequences; set max_locks_per_transaction to at least %d, and restart the source. The migration continues",
+			sequenceCount, required[0])
+	}
+	return err
+}
+
 // fenceSequences follows the cutover. Only a superuser can create the event trigger that restores them.
 func (s *session) fenceSequences(ctx context.Context) error {
 	fenceName := s.getSequenceFenceName()

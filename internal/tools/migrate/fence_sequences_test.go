@@ -2,11 +2,13 @@ package migrate
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 )
 
@@ -162,4 +164,15 @@ func TestTargetRefusesNextvalAfterFailback(t *testing.T) {
 	f.target.MustRun("SELECT nextval('drafts')")
 	require.NoError(t, Cancel(f.ctx, f.options))
 	f.target.MustRun("SELECT nextval('invoices')")
+}
+
+func TestCutoverRefusesMoreSequencesThanTheSourceCanLock(t *testing.T) {
+	t.Parallel()
+	source := clustertest.StartPostgres(t, slices.Concat(sourceServerSettings, []string{"max_locks_per_transaction=10", "max_connections=20"})...)
+	f := newFixtureWithSource(t, source.DSN, `CREATE TABLE orders (id int PRIMARY KEY);
+		DO $$ BEGIN FOR i IN 1..300 LOOP EXECUTE format('CREATE SEQUENCE numbers_%s', i); END LOOP; END $$`)
+	f.startFollowing()
+	require.ErrorContains(t, Cutover(f.ctx, f.options, 0, ""), "set max_locks_per_transaction to at least")
+	f.source.MustRun("INSERT INTO orders VALUES (1)")
+	f.target.WaitUntil("SELECT count(*) FROM orders", "1")
 }
