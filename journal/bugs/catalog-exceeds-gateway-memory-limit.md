@@ -7,5 +7,8 @@
 - **Cause:** `Manager.DecodeCatalog` decodes all definitions, which takes about 0.5 KB per column, outside the pool. The catalog's only limit counts
   encoded bytes, and does not depend on any gateway's memory.
 - **Tried:** No fix. A limit from the memory of the gateway that runs the DDL would refuse schemas that work today, and would not protect a smaller gateway.
-- **Left to try:** Decode columns on demand, into a bounded cache, and subtract the rest of the catalog from the pool and the hot cache.
+  Subtracting the catalog from the pool would refuse queries that work today, and cannot make room for a catalog that exceeds the limit by itself.
+- **Left to try:** Decode columns on demand, into a bounded cache. Every caller of `ListEntries` and `ListTables` holds all tables at once, so
+  each must then visit them one at a time.
+- **Cost:** None, without a fix.
 - **Test:** The expected failure `catalog_exceeds_gateway_memory_limit`.
