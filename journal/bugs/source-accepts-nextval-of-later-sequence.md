@@ -3,7 +3,10 @@
 - **Found by:** An independent tester of recent fixes (a model).
 - **Symptom:** A sequence that was created in both databases after `cutover --failback` gave the same value in both.
 - **Cause:** Only the cutover [alters the sequences](source-accepts-nextval-after-cutover.md). A later `setval`, `RESTART WITH` or `INCREMENT` in the source also ends that for its sequence.
-- **Open:** No fix was built. The source cannot tell whether a new sequence is also in Ordex, and one that is only there must keep its values.
-- **Left to try:** Letting a repeated `cutover` fence the sequences that are in both databases by then.
-- **Test:** `source_accepts_nextval_of_later_sequence.py` in testing/knownbugs, an expected failure.
-- **Cost:** None, since nothing changed.
+- **Fix, in part:** A repeated `cutover` fences the sequences that are in both databases by then.
+- **Open:** The time until then, and a changed value or increment. The source cannot tell whether a new sequence is also in Ordex, and one that is only there must keep its values.
+- **Rejected, without a trial:** An event trigger that fences every new sequence. A new column with its `nextval` as the default would then get other values than in Ordex, which
+  fails the failback, and a sequence that is only in the source would stop working.
+- **Left to try:** Fencing a changed sequence again in a repeated `cutover`.
+- **Test:** `TestRepeatedCutoverFencesLaterSequences`, seen to fail without the fix, and for the rest `source_accepts_nextval_of_later_sequence.py` in testing/knownbugs, an expected failure.
+- **Cost:** A repeated `cutover` lists the sequences of both databases.

@@ -208,9 +208,7 @@ func (p *prober) createRoles(ctx context.Context, roles []*roleObject) {
 		switch refusal := p.createObject(ctx, &role.object); {
 		case role.IsExisting && role.Kind == "role":
 			p.earlierGrantees = append(p.earlierGrantees, role.Name)
-			if role.Verifier != "" && role.Name != p.target.Config().User {
-				p.addFinding(SeverityNote, role.String(), "it exists in Ordex, and keeps its password", "Drop it in Ordex to get the password of the source.")
-			}
+			p.reportKeptPassword(ctx, role)
 		case role.IsExisting:
 		case role.Problem != "" && role.AcceptedStatement != "":
 			p.addFinding(role.Severity, role.String(), role.Problem, remedies[role.Kind])
@@ -220,6 +218,22 @@ func (p *prober) createRoles(ctx context.Context, roles []*roleObject) {
 			p.reportRefusal(role.Severity, &role.object, refusal)
 		}
 	}
+}
+
+// reportKeptPassword is for a role that exists in the target, whose password is not readable there. That can be a former one of the source,
+// since a cancel of release 0.4 left its roles without a record. The user must set a password that the source has as an MD5 verifier.
+func (p *prober) reportKeptPassword(ctx context.Context, role *roleObject) {
+	if role.Verifier == "" || role.Name == p.target.Config().User || p.err != nil {
+		return
+	}
+	var canLogIn bool
+	canLogIn, p.err = queryValue[bool](ctx, p.target, "SELECT rolcanlogin FROM pg_roles WHERE oid::regrole::text = $1", role.Name)
+	severity := SeverityNote
+	if canLogIn && !strings.HasPrefix(role.Verifier, "md5") {
+		severity = SeverityUnsupported
+	}
+	p.addFinding(severity, role.String(), "it exists in Ordex, and keeps its password, which may be one that the source refuses",
+		"Drop it in Ordex to get the password of the source. Otherwise run ALTER ROLE ... PASSWORD there.")
 }
 
 // revokePrivileges takes from PUBLIC and the source's roles what they have on o without a grant of the source: by the

@@ -181,3 +181,11 @@ func TestKeptRoleLosesPrivilegesAndSettingsOfCanceledMigration(t *testing.T) {
 	client.Expect("CREATE SCHEMA notes", "ERROR 42501")
 	client.Expect("SELECT current_setting('lock_timeout')", "0")
 }
+
+func TestExistingRoleWithOwnPasswordIsUnsupported(t *testing.T) {
+	f := newFixture(t, smallSchema+`; CREATE ROLE "the app" LOGIN PASSWORD 'secret'; CREATE ROLE author LOGIN PASSWORD 'secret';
+		SET password_encryption = md5; CREATE ROLE clerk LOGIN PASSWORD 'secret'`)
+	f.target.MustRun(`CREATE ROLE "the app" LOGIN PASSWORD 'former'; CREATE ROLE author; CREATE ROLE clerk LOGIN PASSWORD 'secret'`)
+	require.Subset(t, f.listFindings(), []string{`unsupported: role "the app"`, "note: role author", "note: role clerk"})
+	require.ErrorContains(t, Start(f.ctx, f.options, false), "unsupported objects: 1")
+}

@@ -79,8 +79,15 @@ const sourceFindingsQuery = `
 		FROM pg_class WHERE oid = ANY ($1::text[]::regclass[]) AND relkind <> 'f' AND NOT pg_has_role(relowner, 'USAGE')
 	UNION ALL SELECT 'error', 'sequence ' || name, format('role %I cannot read it', current_user), 'Grant it SELECT.'
 		FROM unnest($2::text[]) name WHERE NOT has_sequence_privilege(name, 'SELECT')
-	UNION ALL SELECT 'error', 'schema ' || fence_name, 'an earlier cutover has altered the sequences', format('Run DROP SCHEMA %s CASCADE, which restores them.', fence_name)
-		FROM pg_event_trigger, substring(evtname FROM '^(ordex_cutover_[a-z2-7]{10})_sequences$') fence_name WHERE fence_name IS NOT NULL
+	UNION ALL SELECT 'note', 'sequence ' || name, format('role %I does not own it, so the source will accept its nextval after the cutover', current_user),
+			format('Run GRANT %s TO %I.', relowner::regrole, current_user)
+		FROM unnest($2::text[]) name JOIN pg_class c ON c.oid = name::regclass WHERE NOT pg_has_role(relowner, 'USAGE')
+	UNION ALL SELECT 'error', 'schema ' || fence_name, 'an earlier cutover has altered the sequences', format('Run %s as role %s, which restores them.',
+			CASE proname WHEN 'restore' THEN format('DROP SCHEMA %s CASCADE', fence_name) ELSE format('CALL %s.drop_fence()', nspname) END, nspowner::regrole)
+		FROM pg_proc JOIN pg_namespace n ON n.oid = pronamespace, substring(nspname FROM '^(ordex_cutover_[a-z2-7]{10})_sequences$') fence_name
+		WHERE fence_name IS NOT NULL AND proname IN ('restore', 'drop_fence')
+	UNION ALL SELECT 'note', 'schema ' || nspname, 'it has rows that a failback has deleted, and is not copied', 'Insert those again that were written only to the source, and drop it.'
+		FROM pg_namespace WHERE nspname ~ '^ordex_deleted_[a-z2-7]{10}$'
 	UNION ALL SELECT 'note', 'database ' || quote_ident(datname), 'its collation orders text by language, but Ordex by bytes',
 			'Where the order matters, sort by lower(column) or by a column with a sort key.'
 		FROM pg_database WHERE datname = current_database() AND 'a' < 'B'

@@ -85,8 +85,12 @@ func Cutover(ctx context.Context, options Options, quietPeriod time.Duration, fa
 		if err := s.fenceSequences(ctx); err != nil {
 			return err
 		}
+		dropStatement, err := s.queryDropStatement(ctx)
+		if err != nil {
+			return err
+		}
 		s.reportProgress("Ordex has all writes and sequences: the application can use it now")
-		s.reportProgress("The source refuses writes until 'ordex migrate failback', or DROP SCHEMA %s CASCADE", s.getFenceName())
+		s.reportProgress("The source refuses writes until 'ordex migrate failback', or %s", dropStatement)
 		if err := s.dropPublication(ctx); err != nil {
 			return err
 		}

@@ -234,3 +234,17 @@ func TestMigrationMakesExistingObjectsWritable(t *testing.T) {
 	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
 	f.target.Expect("INSERT INTO items VALUES (nextval('invoices')) RETURNING id", "2\nINSERT 0 1")
 }
+
+func TestDeletedRowsAreNeitherGrantedNorMigrated(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE salaries (amount numeric); INSERT INTO salaries VALUES (1.0), (1.00); CREATE ROLE dashboard;
+		ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO dashboard, PUBLIC; ALTER DEFAULT PRIVILEGES GRANT USAGE ON SCHEMAS TO dashboard`)
+	f.cutOverWithFailback()
+	f.target.MustRun("DELETE FROM salaries WHERE amount::text = '1.00'")
+	require.NoError(t, Failback(f.ctx, f.options, 0))
+	schemaName := f.source.MustRun("SELECT nspname FROM pg_namespace WHERE nspname ~ '^ordex_deleted'")
+	f.source.Expect("SELECT has_table_privilege('dashboard', oid, 'SELECT, INSERT, DELETE') FROM pg_class WHERE relkind = 'r' AND relnamespace = '"+schemaName+"'::regnamespace", "f")
+	require.NoError(t, Cancel(f.ctx, f.options))
+	assert.Contains(t, f.listFindings(), "note: schema "+schemaName)
+	f.startFollowing()
+	f.target.Expect("SELECT nspname FROM pg_namespace WHERE nspname ~ '^ordex_deleted'", "")
+}

@@ -11,6 +11,10 @@ import (
 	"github.com/jackc/pgerrcode"
 )
 
+// dropStatementQuery takes the name of the fence, and gives the statement that drops it and restores the sequences.
+const dropStatementQuery = `SELECT coalesce((SELECT 'CALL %[1]s_sequences.drop_fence()' FROM pg_proc JOIN pg_namespace n ON n.oid = pronamespace
+	WHERE nspname = '%[1]s_sequences' AND proname = 'drop_fence'), 'DROP SCHEMA %[1]s CASCADE')`
+
 // createFenceFunction takes the names of the fence and of the failback, whose subscription may write.
 const createFenceFunction = `CREATE SCHEMA %[1]s;
 	CREATE FUNCTION %[1]s.refuse_write() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog AS $$ BEGIN
@@ -18,7 +22,7 @@ const createFenceFunction = `CREATE SCHEMA %[1]s;
 			RETURN NULL;
 		END IF;
 		RAISE read_only_sql_transaction USING MESSAGE = format('table %%s has moved to Ordex, which would not get this write', TG_RELID::regclass),
-			HINT = 'Write to Ordex. To use this database again, run "ordex migrate failback", or DROP SCHEMA %[1]s CASCADE.';
+			HINT = format('Write to Ordex. To use this database again, run "ordex migrate failback", or %%s.', (` + dropStatementQuery + `));
 	END $$;`
 
 // fenceTriggersQuery takes the names of tables, that of the fence, and that of the failback. It gives the statements that create the triggers.
@@ -65,8 +69,16 @@ func (s *session) createFence(ctx context.Context) error {
 	return err
 }
 
+func (s *session) queryDropStatement(ctx context.Context) (string, error) {
+	return queryValue[string](ctx, s.source, fmt.Sprintf(dropStatementQuery, s.getFenceName()))
+}
+
 func (s *session) dropFence(ctx context.Context) error {
-	return executeStatement(ctx, s.source, "DROP SCHEMA IF EXISTS "+s.getFenceName()+" CASCADE")
+	statement, err := s.queryDropStatement(ctx)
+	if _, ownerError := s.hasSequenceFence(ctx); err != nil || ownerError != nil {
+		return cmp.Or(err, ownerError)
+	}
+	return executeStatement(ctx, s.source, strings.Replace(statement, "DROP SCHEMA", "DROP SCHEMA IF EXISTS", 1))
 }
 
 // listSharedTableNames returns the tables that are in both databases at present.

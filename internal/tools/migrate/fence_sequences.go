@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -9,86 +10,127 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
+// A sequence can have no trigger, and its privileges bind no superuser, so the fence changes its options (planFence). It never changes
+// one to a value that a user would choose. The restoration can thus tell the fence's values from later ones, and replaces only the former.
 const (
-	// useBootstrapRole makes the fence outlast a DROP OWNED BY the role of the migration, which would otherwise drop it before it could restore the sequences.
-	useBootstrapRole = `SELECT set_config('role', rolname, true) FROM pg_roles WHERE oid = 10 AND rolsuper AND pg_has_role(session_user, oid, 'MEMBER');`
-	// createSequenceFence takes its name, and that of the fence of the tables. When that is dropped, it restores the sequences and removes itself.
-	// It also restores them before a statement that names its own schema, whose drop fires no trigger afterwards.
+	// createSequenceFence takes its name. A row of originals has NULL for each option that the fence has not changed.
 	// The subscribers of a publication of all tables would stop at a logged change of originals, so each state to restore is in a sequence, state_id.
-	createSequenceFence = `CREATE SCHEMA %[1]s; CREATE UNLOGGED TABLE %[1]s.originals (id regclass PRIMARY KEY, state_id regclass, increment bigint, options text);
-		CREATE FUNCTION %[1]s.restore() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET session_replication_role = replica AS $$
-		DECLARE original record; BEGIN
-			IF TG_EVENT = 'sql_drop' AND to_regnamespace('%[2]s') IS NOT NULL THEN RETURN; END IF;
-			IF TG_EVENT <> 'sql_drop' AND NOT (current_query() ~* '%[1]s' AND pg_has_role(session_user, current_user, 'MEMBER')) THEN RETURN; END IF;
-			DROP EVENT TRIGGER %[1]s, %[1]s_start;
+	createSequenceFence = `CREATE SCHEMA %[1]s;
+		CREATE UNLOGGED TABLE %[1]s.originals (id regclass PRIMARY KEY, state_id regclass, increment bigint, min bigint, max bigint, start bigint, fenced_start bigint);
+		CREATE PROCEDURE %[1]s.restore_sequences() LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$ DECLARE original record; BEGIN
+			PERFORM set_config('ordex.allow_writes', 'on', true);
 			FOR original IN SELECT * FROM %[1]s.originals JOIN pg_sequence ON seqrelid = id LOOP
 				-- This gives the sequence a new file, so that a rollback also undoes setval.
 				EXECUTE format('ALTER SEQUENCE %%s CACHE %%s', original.id, original.seqcache);
-				EXECUTE format('SELECT setval($1, last_value, is_called) FROM %%s', original.state_id) USING original.id;
-				EXECUTE format('ALTER SEQUENCE %%s INCREMENT %%s %%s', original.id,
-					CASE WHEN abs(original.seqincrement::numeric) >= 9223372036854775807 THEN original.increment ELSE original.seqincrement END, original.options);
+				EXECUTE format('SELECT setval($1, last_value, is_called) FROM %%s WHERE last_value BETWEEN $2 AND $3', original.state_id) USING original.id, original.seqmin, original.seqmax;
+				-- A change of the type moves a bound from the limit of the former type to that of the new one.
+				EXECUTE concat_ws(' ', 'ALTER SEQUENCE', original.id, 'CACHE', original.seqcache,
+					CASE WHEN abs(original.seqincrement::numeric) >= 9223372036854775807 THEN 'INCREMENT ' || original.increment END,
+					CASE WHEN original.seqmin IN (-32768, -2147483648, -9223372036854775808) THEN 'MINVALUE ' || original.min END,
+					CASE WHEN original.seqmax IN (32767, 2147483647, 9223372036854775807) THEN 'MAXVALUE ' || original.max END,
+					CASE WHEN original.seqstart = original.fenced_start THEN 'START ' || original.start END);
 			END LOOP;
+		END $$;`
+	// useBootstrapRole makes the fence outlast a DROP OWNED BY the role of the migration, which would otherwise drop it before it could restore the sequences.
+	useBootstrapRole = `SELECT set_config('role', rolname, true) FROM pg_roles WHERE oid = 10 AND rolsuper AND pg_has_role(session_user, oid, 'MEMBER');`
+	// createRestoringTriggers takes the names of both fences. When that of the tables is dropped, they restore the sequences and remove the other.
+	// They also restore them before a statement that names their own schema, whose drop fires no trigger afterwards.
+	createRestoringTriggers = `CREATE FUNCTION %[1]s.restore() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
+			SET search_path = pg_catalog, pg_temp SET session_replication_role = replica AS $$ BEGIN
+			IF TG_EVENT = 'sql_drop' AND to_regnamespace('%[2]s') IS NOT NULL THEN RETURN; END IF;
+			IF TG_EVENT <> 'sql_drop' AND NOT (current_query() ~* '%[1]s' AND pg_has_role(session_user, current_user, 'MEMBER')) THEN RETURN; END IF;
+			DROP EVENT TRIGGER %[1]s, %[1]s_start;
+			CALL %[1]s.restore_sequences();
 			IF TG_EVENT = 'sql_drop' THEN DROP SCHEMA %[1]s CASCADE; END IF;
 		END $$;
 		CREATE EVENT TRIGGER %[1]s ON sql_drop WHEN TAG IN ('DROP SCHEMA', 'DROP OWNED') EXECUTE FUNCTION %[1]s.restore(); ALTER EVENT TRIGGER %[1]s ENABLE ALWAYS;
 		CREATE EVENT TRIGGER %[1]s_start ON ddl_command_start WHEN TAG IN ('DROP SCHEMA') EXECUTE FUNCTION %[1]s.restore(); ALTER EVENT TRIGGER %[1]s_start ENABLE ALWAYS`
+	// createDropProcedure replaces createRestoringTriggers for a role that is no superuser, and so can create no event trigger.
+	// It moves the function of the tables' triggers, so that a drop of their schema admits no writes with the fence's values.
+	createDropProcedure = `ALTER FUNCTION %[2]s.refuse_write SET SCHEMA %[1]s;
+		CREATE PROCEDURE %[1]s.drop_fence() LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$ BEGIN
+			CALL %[1]s.restore_sequences();
+			DROP SCHEMA IF EXISTS %[1]s, %[2]s CASCADE;
+		END $$`
+	// unfencedSequencesQuery takes the names of sequences, and gives the indexes of those that the role owns, apart from the OIDs in $2.
+	unfencedSequencesQuery = `SELECT index - 1 FROM unnest($1::text[]) WITH ORDINALITY sequences (name, index) JOIN pg_class c ON c.oid = name::regclass
+		WHERE pg_has_role(relowner, 'USAGE') AND c.oid <> ALL (coalesce($2::oid[], '{}')) ORDER BY index`
 
 	// sequenceDefinitionQuery gives a sequenceDefinition. One that a column or an event trigger may use must keep working for the writers that the fence admits.
-	sequenceDefinitionQuery = `SELECT json_build_object('Increment', seqincrement, 'Start', seqstart, 'Min', seqmin, 'Max', seqmax, 'CacheSize', seqcache, 'Cycles', seqcycle, 'SizeBytes', typlen,
+	sequenceDefinitionQuery = `SELECT json_build_object('OID', seqrelid::bigint, 'Increment', seqincrement, 'Start', seqstart, 'Min', seqmin, 'Max', seqmax, 'CacheSize', seqcache, 'Cycles', seqcycle, 'SizeBytes', typlen,
 			'IsNeeded', EXISTS (SELECT FROM pg_event_trigger WHERE NOT starts_with(evtname, $2)) OR EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND (
 				classid = 'pg_attrdef'::regclass AND refobjid = seqrelid OR classid = refclassid AND objid = seqrelid AND deptype IN ('a', 'i'))))
 		FROM pg_sequence JOIN pg_type ON pg_type.oid = seqtypid WHERE seqrelid = $1::text::regclass`
-	// usedValueTemplateQuery takes a sequence, and min or max. If an event trigger fires in the cutover, it gives a query for that value of the
+	// usedValueTemplateQuery takes a sequence, and min or max. If the source has an event trigger, it gives a query for that value of the
 	// sequence's unique column between two bounds.
 	usedValueTemplateQuery = `SELECT format('SELECT %s(%I)::bigint FROM %s WHERE %2$I BETWEEN $1::bigint AND $2::bigint', $2::text, attname, attrelid::regclass)
 		FROM pg_depend JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
 		WHERE classid = 'pg_class'::regclass AND refclassid = classid AND objid = $1::text::regclass AND atttypid = ANY ('{int2, int4, int8}'::regtype[])
 			AND EXISTS (SELECT FROM pg_index WHERE indrelid = attrelid AND indkey[0] = attnum AND indisunique)
-			AND EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled IN ('A', 'R') AND NOT starts_with(evtname, $3))`
+			AND EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled <> 'D' AND NOT starts_with(evtname, $3))`
 	// fenceOriginal takes the name of the fence, and then a row of originals, the state to restore, and the state until then.
-	fenceOriginal = `INSERT INTO %s.originals VALUES ($1::text::regclass, $2::text::regclass, $3, $4) RETURNING setval(state_id, $5, $6), setval(id, $7, $8)`
+	fenceOriginal = `INSERT INTO %s.originals VALUES ($1::text::regclass, $2::text::regclass, $3, $4, $5, $6, $7) RETURNING setval(state_id, $8, $9), setval(id, $10, $11)`
 	// updateOriginal takes the name of the fence, and then a sequence, and the state that it gets when the fence is dropped.
 	updateOriginal = `SELECT setval(state_id, $2, $3) FROM %s.originals JOIN pg_sequence ON seqrelid = id
 		WHERE id = $1::text::regclass AND $2 BETWEEN seqmin AND seqmax`
 )
 
 type sequenceDefinition struct {
-	Increment, Start, Min, Max, CacheSize int64
-	SizeBytes                             int
-	Cycles, IsNeeded                      bool
+	OID, Increment, Start, Min, Max, CacheSize int64
+	SizeBytes                                  int
+	Cycles, IsNeeded                           bool
 }
 
-// planFence returns options of ALTER SEQUENCE, and a state, with which the sequence gives no value that the target gives.
-// A needed one continues beyond its own range, also after TRUNCATE ... RESTART IDENTITY. Any other is exhausted, since a sequence can have no trigger.
-func (d sequenceDefinition) planFence(lastValue int64) (options, originalOptions string, state sequenceValue) {
-	typeMax := int64(math.MaxInt64) >> (64 - 8*d.SizeBytes)
+// sequenceOptions has nil for each option that the fence does not change.
+type sequenceOptions struct{ increment, min, max, start *int64 }
+
+// planFence returns options of ALTER SEQUENCE, their original values, and a state, with which the sequence gives no value that the target gives.
+// CYCLE is not among them, since a later NO CYCLE of the user would look like that of the fence.
+func (d sequenceDefinition) planFence(lastValue int64) (options string, originals sequenceOptions, state sequenceValue) {
+	if !d.IsNeeded && !d.Cycles {
+		return fmt.Sprint("INCREMENT ", getExtremeIncrement(lastValue > 0)), sequenceOptions{increment: &d.Increment}, sequenceValue{lastValue, true}
+	}
+	// Any other continues beyond its own range, also after TRUNCATE ... RESTART IDENTITY.
+	typeMax, isAscending := int64(math.MaxInt64)>>(64-8*d.SizeBytes), d.Increment > 0
 	switch typeMin := -typeMax - 1; {
-	case d.IsNeeded && d.Increment > 0 && d.Min > typeMin/2:
-		return fmt.Sprintf("MINVALUE %d START %[1]d", typeMin), fmt.Sprint("MINVALUE ", d.Min, " START ", d.Start), sequenceValue{lastValue: typeMin}
-	case d.IsNeeded && d.Increment < 0 && d.Max < typeMax/2:
-		return fmt.Sprintf("MAXVALUE %d START %[1]d", typeMax), fmt.Sprint("MAXVALUE ", d.Max, " START ", d.Start), sequenceValue{lastValue: typeMax}
+	case isAscending && d.Min > typeMin/2:
+		return fmt.Sprintf("MINVALUE %d START %[1]d", typeMin), sequenceOptions{min: &d.Min, start: &d.Start}, sequenceValue{lastValue: typeMin}
+	case !isAscending && d.Max < typeMax/2:
+		return fmt.Sprintf("MAXVALUE %d START %[1]d", typeMax), sequenceOptions{max: &d.Max, start: &d.Start}, sequenceValue{lastValue: typeMax}
 	}
-	increment := int64(math.MaxInt64)
-	if lastValue <= 0 {
-		increment = math.MinInt64
+	// Its type has no unused range. It is exhausted at its last value, to which both a restart and a cycle then return.
+	finalValue := d.Min
+	if isAscending {
+		finalValue = d.Max
 	}
-	if d.Cycles {
-		originalOptions = "CYCLE"
+	return fmt.Sprintf("INCREMENT %d START %d", getExtremeIncrement(isAscending != d.Cycles), finalValue),
+		sequenceOptions{increment: &d.Increment, start: &d.Start}, sequenceValue{finalValue, true}
+}
+
+func getExtremeIncrement(isPositive bool) int64 {
+	if isPositive {
+		return math.MaxInt64
 	}
-	return fmt.Sprintf("INCREMENT %d NO CYCLE", increment), originalOptions, sequenceValue{lastValue, true}
+	return math.MinInt64
 }
 
 func (s *session) getSequenceFenceName() string { return s.getFenceName() + "_sequences" }
 
+// hasSequenceFence fails for the fence of a less privileged role, whose code would run with the privileges of this one.
 func (s *session) hasSequenceFence(ctx context.Context) (bool, error) {
-	return queryValue[bool](ctx, s.source, "SELECT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = $1)", s.getSequenceFenceName())
+	foreignOwners, err := queryValues[string](ctx, s.source, `SELECT CASE WHEN pg_has_role(nspowner, current_user, 'MEMBER') THEN '' ELSE nspowner::regrole::text END
+		FROM pg_namespace WHERE nspname = $1`, s.getSequenceFenceName())
+	if len(foreignOwners) > 0 && foreignOwners[0] != "" {
+		return false, fmt.Errorf("the source's schema %s belongs to role %s; pass that role in --source, as in the cutover", s.getSequenceFenceName(), foreignOwners[0])
+	}
+	return len(foreignOwners) > 0, err
 }
 
 // checkLockCapacity precedes the cutover, since fenceSequences and its reversal each hold two locks per sequence in one transaction.
 func (s *session) checkLockCapacity(ctx context.Context, sequenceCount int) error {
 	required, err := queryValues[int64](ctx, s.source, `SELECT ceil(2.0 * $1::int / sum(setting::int))::bigint FROM pg_settings
 		WHERE name IN ('max_connections', 'max_prepared_transactions', 'max_wal_senders', 'max_worker_processes', 'autovacuum_max_workers')
-		HAVING current_setting('is_superuser')::boolean AND 2 * $1::int > sum(setting::int) * current_setting('max_locks_per_transaction')::int`, sequenceCount)
+		HAVING 2 * $1::int > sum(setting::int) * current_setting('max_locks_per_transaction')::int`, sequenceCount)
 	if err == nil && len(required) > 0 {
 		return fmt.Errorf("the source's lock table is too small for its %d sequences; set max_locks_per_transaction to at least %d, and restart the source. The migration continues",
 			sequenceCount, required[0])
@@ -96,27 +138,41 @@ func (s *session) checkLockCapacity(ctx context.Context, sequenceCount int) erro
 	return err
 }
 
-// fenceSequences follows the cutover. Only a superuser can create the event trigger that restores them.
+// fenceSequences follows the cutover. If that is repeated, it adds the sequences that have since been created in both databases.
 func (s *session) fenceSequences(ctx context.Context) error {
 	fenceName := s.getSequenceFenceName()
-	if canFence, err := queryValue[bool](ctx, s.source, "SELECT current_setting('is_superuser')::boolean AND to_regnamespace($1) IS NULL", fenceName); !canFence {
+	hasFence, fenceError := s.hasSequenceFence(ctx)
+	pairs, err := s.listSequences(ctx)
+	var fencedOIDs []uint32
+	if err = cmp.Or(fenceError, err); hasFence && err == nil {
+		fencedOIDs, err = queryValues[uint32](ctx, s.source, "SELECT id::oid FROM "+fenceName+".originals")
+	}
+	if err != nil {
 		return err
 	}
-	pairs, err := s.listSequences(ctx)
-	if err != nil || len(pairs.sourceNames) == 0 {
+	indexes, err := queryValues[int](ctx, s.source, unfencedSequencesQuery, pairs.sourceNames, fencedOIDs)
+	if err != nil || len(indexes) == 0 {
 		return err
+	}
+	statements := fmt.Sprintf(createSequenceFence+createDropProcedure, fenceName, s.getFenceName())
+	if hasFence {
+		statements = "ALTER TABLE " + fenceName + ".originals SET UNLOGGED"
+	} else if s.source.PgConn().ParameterStatus("is_superuser") == "on" {
+		statements = useBootstrapRole + fmt.Sprintf(createSequenceFence+createRestoringTriggers, fenceName, s.getFenceName())
 	}
 	err = pgx.BeginFunc(ctx, s.source, func(pgx.Tx) error {
-		err := executeStatement(ctx, s.source, useBootstrapRole+fmt.Sprintf(createSequenceFence, fenceName, s.getFenceName()))
-		for index := 0; index < len(pairs.sourceNames) && err == nil; index++ {
-			err = s.fenceSequence(ctx, pairs.sourceNames[index], pairs.targetNames[index], fmt.Sprintf("%s.state_%d", fenceName, index))
-		}
-		if err != nil {
+		if err := executeStatement(ctx, s.source, statements); err != nil {
 			return err
+		}
+		for _, index := range indexes {
+			// Once the application uses the target, a setval there could undo its nextval.
+			if err := s.fenceSequence(ctx, pairs.sourceNames[index], pairs.targetNames[index], !hasFence); err != nil {
+				return err
+			}
 		}
 		return executeStatement(ctx, s.source, "ALTER TABLE "+fenceName+".originals SET LOGGED")
 	})
-	if hasCode(err, pgerrcode.DuplicateSchema, pgerrcode.UniqueViolation) {
+	if hasCode(err, pgerrcode.DuplicateSchema, pgerrcode.UniqueViolation) && !hasFence {
 		if hasFence, _ := s.hasSequenceFence(ctx); hasFence {
 			return nil // Another cutover has committed the same.
 		}
@@ -124,12 +180,13 @@ func (s *session) fenceSequences(ctx context.Context) error {
 	return err
 }
 
-// fenceSequence also advances the target's sequence past the values that the source has given since the cutover.
-func (s *session) fenceSequence(ctx context.Context, sourceName, targetName, stateName string) error {
+// fenceSequence, if advancesTarget, also advances the target's sequence past the values that the source has given since the cutover.
+func (s *session) fenceSequence(ctx context.Context, sourceName, targetName string, advancesTarget bool) error {
 	definition, err := queryValue[sequenceDefinition](ctx, s.source, sequenceDefinitionQuery, sourceName, s.getSequenceFenceName())
 	if err != nil {
 		return err
 	}
+	stateName := fmt.Sprintf("%s.state_%d", s.getSequenceFenceName(), definition.OID)
 	// This locks the sequence, and gives it a new file, so that a rollback also undoes setval.
 	if err := executeStatement(ctx, s.source, fmt.Sprintf("ALTER SEQUENCE %s CACHE %d; CREATE SEQUENCE %s MINVALUE %d",
 		sourceName, definition.CacheSize, stateName, int64(math.MinInt64))); err != nil {
@@ -139,7 +196,8 @@ func (s *session) fenceSequence(ctx context.Context, sourceName, targetName, sta
 	if err != nil {
 		return err
 	}
-	options, originalOptions, state := definition.planFence(values[0].lastValue)
+	options, originals, state := definition.planFence(values[0].lastValue)
+	fencedStart := state.lastValue
 	if err := executeStatement(ctx, s.source, "ALTER SEQUENCE "+sourceName+" "+options); err != nil {
 		return err
 	}
@@ -151,9 +209,9 @@ func (s *session) fenceSequence(ctx context.Context, sourceName, targetName, sta
 	if state, err = s.skipUsedValues(ctx, sourceName, state); err != nil {
 		return err
 	}
-	err = executeStatement(ctx, s.source, fmt.Sprintf(fenceOriginal, s.getSequenceFenceName()),
-		sourceName, stateName, definition.Increment, originalOptions, original.lastValue, original.isCalled, state.lastValue, state.isCalled)
-	if err != nil || !original.isCalled {
+	err = executeStatement(ctx, s.source, fmt.Sprintf(fenceOriginal, s.getSequenceFenceName()), sourceName, stateName,
+		originals.increment, originals.min, originals.max, originals.start, fencedStart, original.lastValue, original.isCalled, state.lastValue, state.isCalled)
+	if err != nil || !original.isCalled || !advancesTarget {
 		return err
 	}
 	comparison := "<="

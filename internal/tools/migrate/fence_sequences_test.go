@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"fmt"
+	"net/url"
 	"slices"
 	"testing"
 
@@ -175,4 +176,118 @@ func TestCutoverRefusesMoreSequencesThanTheSourceCanLock(t *testing.T) {
 	require.ErrorContains(t, Cutover(f.ctx, f.options, 0, ""), "set max_locks_per_transaction to at least")
 	f.source.MustRun("INSERT INTO orders VALUES (1)")
 	f.target.WaitUntil("SELECT count(*) FROM orders", "1")
+}
+
+// useOrdinaryRole makes the migration connect as a role without SUPERUSER, which owns the objects of script.
+func (f *fixture) useOrdinaryRole(script string) *sqltest.Client {
+	f.source.MustRun("CREATE ROLE migrator LOGIN REPLICATION PASSWORD 'secret'; ALTER DATABASE postgres OWNER TO migrator")
+	address, err := url.Parse(f.options.SourceDSN)
+	require.NoError(f.t, err)
+	address.User = url.UserPassword("migrator", "secret")
+	f.options.SourceDSN = address.String()
+	client := sqltest.Connect(f.t, f.options.SourceDSN)
+	client.MustRun(script)
+	return client
+}
+
+const sequenceOptionsQuery = "SELECT sequencename, data_type::text, start_value, min_value, max_value, increment_by, cycle FROM pg_sequences WHERE schemaname = 'public' ORDER BY 1"
+
+func TestOrdinaryRoleFencesSequences(t *testing.T) {
+	f := newFixture(t, "CREATE SEQUENCE foreign_numbers; GRANT SELECT ON foreign_numbers TO PUBLIC")
+	superuserDSN := f.options.SourceDSN
+	client := f.useOrdinaryRole(sequenceSchema)
+	definitions := f.source.MustRun(sequenceOptionsQuery)
+	assert.Contains(t, f.listFindings(), "note: sequence public.foreign_numbers")
+	f.startFollowing()
+	fenceName, isPrinted := f.getFenceName(), false
+	dropStatement := "CALL " + fenceName + "_sequences.drop_fence()"
+	options := withHook(f.options, "The source refuses writes until 'ordex migrate failback', or "+dropStatement, func() { isPrinted = true })
+	require.NoError(t, Cutover(f.ctx, options, 0, ""))
+	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+	assert.True(t, isPrinted)
+	options.SourceDSN = superuserDSN
+	require.ErrorContains(t, Cutover(f.ctx, options, 0, ""), "belongs to role migrator")
+
+	client.MustRun("BEGIN; " + dropStatement + "; ROLLBACK")
+	client.MustRun("DROP SCHEMA " + fenceName + " CASCADE")
+	f.source.Expect("INSERT INTO items DEFAULT VALUES", "ERROR 25006")
+	f.source.Expect("SELECT nextval('items_id_seq') < 0", "t")
+	f.source.Expect("SELECT nextval('invoices')", "ERROR 2200H")
+	f.target.MustRun("DROP SCHEMA ordex_migration CASCADE")
+	assert.Contains(t, f.listFindings(), "error: schema "+fenceName)
+
+	client.MustRun(dropStatement)
+	f.source.Expect(sequenceOptionsQuery, definitions)
+	f.source.Expect("INSERT INTO items DEFAULT VALUES RETURNING id, nextval('invoices')", "2|2\nINSERT 0 1")
+	f.source.Expect("SELECT nspname FROM pg_namespace WHERE nspname ~ 'ordex'", "")
+}
+
+func TestOrdinaryRoleCutsOverDespiteEventTrigger(t *testing.T) {
+	f := newFixture(t, "SELECT 1")
+	client := f.useOrdinaryRole(sequenceSchema + "CREATE TABLE changes (id serial PRIMARY KEY); CREATE TABLE log (line text)")
+	f.source.MustRun(`CREATE FUNCTION log_change() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO public.changes DEFAULT VALUES; END $$;
+		CREATE EVENT TRIGGER log_change ON ddl_command_end EXECUTE FUNCTION log_change()`)
+	// The second fence must not repeat the negative keys of the first.
+	for range 2 {
+		start := f.startFollowing()
+		require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+		require.NoError(t, start.wait())
+		f.source.Expect("INSERT INTO log VALUES ('a')", "ERROR 25006")
+		f.source.Expect("SELECT nextval('invoices') < 0", "t")
+		f.target.Expect("SELECT nextval('changes_id_seq') > "+f.source.MustRun("SELECT max(id) FROM changes"), "t")
+		client.MustRun("CALL " + f.getFenceName() + "_sequences.drop_fence()")
+		f.source.Expect("SELECT nextval('changes_id_seq') > max(id) FROM changes", "t")
+		f.target.MustRun("DROP SCHEMA ordex_migration CASCADE; DROP TABLE changes, items, log; DROP SEQUENCE invoices")
+	}
+}
+
+func TestFenceKeepsLaterOptionsOfSequences(t *testing.T) {
+	const schema = `CREATE TABLE items (id serial PRIMARY KEY, line serial, rank int GENERATED ALWAYS AS IDENTITY, slot int GENERATED ALWAYS AS IDENTITY (INCREMENT -1),
+		code int GENERATED ALWAYS AS IDENTITY (MINVALUE -2147483648 CYCLE)); CREATE SEQUENCE tickets MAXVALUE 100 CYCLE; CREATE SEQUENCE invoices`
+	for name, hasFailback := range map[string]bool{"drop": false, "failback": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, schema)
+			f.cutOverWithFailback()
+			f.runInBoth(`ALTER SEQUENCE items_id_seq START 1000; ALTER SEQUENCE items_line_seq MINVALUE 50 START 50 RESTART; ALTER TABLE items ALTER rank TYPE bigint;
+				ALTER SEQUENCE items_slot_seq START -7; ALTER SEQUENCE items_code_seq NO CYCLE; ALTER SEQUENCE tickets NO CYCLE; ALTER SEQUENCE invoices MAXVALUE 10 CYCLE`)
+			if hasFailback {
+				require.NoError(t, Failback(f.ctx, f.options, 0))
+			} else {
+				f.dropSourceFence()
+			}
+			f.assertEqualResults(sequenceOptionsQuery)
+			f.source.Expect("INSERT INTO items DEFAULT VALUES RETURNING *, nextval('tickets'), nextval('invoices')", "1|50|1|-1|-2147483648|1|1\nINSERT 0 1")
+		})
+	}
+}
+
+func TestSequenceWithoutUnusedRangeGivesOnlyItsLastValue(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE items (id int GENERATED ALWAYS AS IDENTITY (MINVALUE -2147483648) PRIMARY KEY,
+		rank smallint GENERATED ALWAYS AS IDENTITY (INCREMENT -1 MAXVALUE 32767), slot smallint GENERATED ALWAYS AS IDENTITY (MINVALUE -32768 CYCLE)); INSERT INTO items DEFAULT VALUES`)
+	const valuesQuery = "SELECT nextval('items_id_seq'), nextval('items_rank_seq'), nextval('items_slot_seq')"
+	definitions := f.source.MustRun(sequenceOptionsQuery)
+	f.cutOverWithFailback()
+	f.source.Expect("SELECT nextval('items_id_seq')", "ERROR 2200H")
+	f.target.MustRun("TRUNCATE items RESTART IDENTITY")
+	f.source.WaitUntil("SELECT count(*) FROM items", "0")
+	f.source.Expect(valuesQuery, "2147483647|-32768|32767")
+	f.source.Expect("SELECT nextval('items_id_seq')", "ERROR 2200H")
+	f.source.Expect("SELECT nextval('items_rank_seq')", "ERROR 2200H")
+	f.source.Expect("SELECT nextval('items_slot_seq')", "32767")
+	require.NoError(t, Failback(f.ctx, f.options, 0))
+	f.source.Expect(sequenceOptionsQuery, definitions)
+	f.source.Expect(valuesQuery, "-2147483648|32767|-32768")
+}
+
+func TestRepeatedCutoverFencesLaterSequences(t *testing.T) {
+	f := newFixture(t, sequenceSchema)
+	f.cutOverWithFailback()
+	f.runInBoth("CREATE SEQUENCE receipts")
+	f.source.MustRun("CREATE SEQUENCE drafts")
+	require.NoError(t, Cutover(f.ctx, f.options, 0, f.options.TargetDSNs[0]))
+	f.source.Expect("SELECT nextval('receipts')", "ERROR 2200H")
+	f.source.Expect("SELECT nextval('drafts')", "1")
+	f.target.Expect("SELECT nextval('receipts')", "1")
+	require.NoError(t, Failback(f.ctx, f.options, 0))
+	f.source.Expect("SELECT nextval('receipts'), nextval('invoices'), nextval('drafts')", "2|2|2")
 }

@@ -34,10 +34,13 @@ const (
 		GRANT EXECUTE ON FUNCTION %[1]s.run TO %[3]s; CREATE MATERIALIZED VIEW %[1]s.result AS SELECT %[1]s.run() WITH NO DATA;
 		ALTER MATERIALIZED VIEW %[1]s.result OWNER TO %[3]s; REFRESH MATERIALIZED VIEW %[1]s.result`
 
-	// keepDeletedRowsStatements takes the table deleted_rows, the role that has filled it, a schema, and its name there.
+	// revokeGrantsQuery takes a table, and gives the statements that leave only its owner with privileges. Default privileges may have granted others.
+	revokeGrantsQuery = `SELECT DISTINCT format('REVOKE ALL ON %s FROM %s CASCADE;', oid::regclass, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
+		FROM pg_class, aclexplode(relacl) WHERE oid = $1::text::regclass AND grantee <> relowner`
+	// keepDeletedRowsStatements takes the table deleted_rows, a schema, and its name there.
 	// It was unlogged so far, since the subscribers of a publication of all tables would stop at its rows.
-	keepDeletedRowsStatements = `REVOKE INSERT ON %[1]s FROM %[2]s; ALTER TABLE %[1]s SET LOGGED; CREATE SCHEMA IF NOT EXISTS %[3]s;
-		ALTER TABLE %[1]s SET SCHEMA %[3]s; ALTER TABLE %[3]s.deleted_rows RENAME TO %[4]s`
+	keepDeletedRowsStatements = `ALTER TABLE %[1]s SET LOGGED; CREATE SCHEMA IF NOT EXISTS %[2]s;
+		ALTER TABLE %[1]s SET SCHEMA %[2]s; ALTER TABLE %[2]s.deleted_rows RENAME TO %[3]s`
 )
 
 // repairDifferences is findDifference for a failback, while the target is locked. It first corrects the tables without a key,
@@ -137,7 +140,7 @@ func (s *session) replaceRows(ctx context.Context, t *table, acceptsAnyDifferenc
 	if err != nil {
 		return false, err
 	}
-	return isReplaced, s.keepDeletedRows(ctx, t, deletedName, owner)
+	return isReplaced, s.keepDeletedRows(ctx, t, deletedName)
 }
 
 // getDeletedRowsSchemaName names the schema of the source with the rows that a failback has deleted there. Only the user drops it.
@@ -146,7 +149,7 @@ func (s *session) getDeletedRowsSchemaName() string {
 }
 
 // keepDeletedRows keeps the table deletedName unless it is empty, since a row that was written only to the source looks like a missed deletion.
-func (s *session) keepDeletedRows(ctx context.Context, t *table, deletedName, owner string) error {
+func (s *session) keepDeletedRows(ctx context.Context, t *table, deletedName string) error {
 	if hasRows, err := queryValue[bool](ctx, s.source, "SELECT EXISTS (TABLE "+deletedName+")"); err != nil {
 		return err
 	} else if !hasRows {
@@ -157,7 +160,11 @@ func (s *session) keepDeletedRows(ctx context.Context, t *table, deletedName, ow
 	if err != nil {
 		return err
 	}
-	return executeStatement(ctx, s.source, fmt.Sprintf(keepDeletedRowsStatements, deletedName, owner, s.getDeletedRowsSchemaName(), name))
+	revocations, err := queryValues[string](ctx, s.source, revokeGrantsQuery, deletedName)
+	if err != nil {
+		return err
+	}
+	return executeStatement(ctx, s.source, strings.Join(revocations, "")+fmt.Sprintf(keepDeletedRowsStatements, deletedName, s.getDeletedRowsSchemaName(), name))
 }
 
 // reportDeletedRows includes those of an earlier command, which may have been killed before its report.

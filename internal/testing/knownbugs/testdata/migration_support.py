@@ -18,14 +18,3 @@ def run_migrate(cluster, source, *arguments, must_succeed=True):
     print(f"migrate {arguments[0]} exited with {result.returncode}:\n{result.stdout}{result.stderr}")
     assert result.returncode == 0 or not must_succeed
     return result.returncode
-
-
-def check_failback(schema_sql, write_rows, query):
-    """Finishes with whether `migrate failback` succeeds with equal results of query, after write_rows(source, target)."""
-    with Cluster(gateway_count=1) as cluster, Postgres() as source:
-        start_migration(cluster, source, schema_sql)
-        run_migrate(cluster, source, "cutover", "--failback")
-        write_rows(source.connect(), cluster.connect())
-        status = run_migrate(cluster, source, "failback", must_succeed=False)
-        actual, expected = (server.connect().execute(query).fetchall() for server in (source, cluster))
-    finish(status == 0 and actual == expected, f"failback exited with {status}; the source has {actual}, expected {expected}")

@@ -1,4 +1,4 @@
-"""docs/migration.md: after a superuser's cutover, `nextval` in the source gives no value that Ordex gives.
+"""docs/migration.md: after the cutover, `nextval` in the source gives no value that Ordex gives.
 
 A sequence is created in both databases after the cutover, and a forgotten job takes a number from it in the source.
 Expected: it gets an error, or a number that Ordex does not give too.

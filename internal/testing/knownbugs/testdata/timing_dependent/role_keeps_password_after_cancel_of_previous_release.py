@@ -2,7 +2,7 @@
 
 Release 0.4 starts and cancels a migration. The role's password then changes in the source, and the current release migrates again.
 Expected: the former password is refused.
-Actual: it is accepted, and `start` prints only a note.
+Actual: it is accepted, since `start --skip-unsupported` goes on after its finding.
 --control cancels with the current release.
 """
 from migration_support import *
