@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/version"
+	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
 // A majority of meta's members can have a state that a recovery has discarded, or that was restored or copied from a disk snapshot.
@@ -37,19 +39,29 @@ type historyWatch struct {
 	stop context.CancelCauseFunc
 	// isConfirmed is false while too few stores have answered. The leader then logs no request of a client, and collects no garbage.
 	isConfirmed atomic.Bool
-	// startTimestamp is meta's at the election. A store gets a later one only once isConfirmed is true.
+	// startTimestamp is meta's at the election, or at that of the first of its unconfirmed predecessors. A store gets a later one
+	// only once isConfirmed is true.
 	startTimestamp uint64
+	// limitMutex orders the changes of the replicated limit.
+	limitMutex sync.Mutex
+	// leadership outlasts stop, so that no such change is pending when a later watch of the same term begins.
+	leadership context.Context
 	// done is closed once no store is asked any more.
 	done chan struct{}
 }
 
 // watchHistory returns a context that ends with errDiscardedHistory or errCopiedCluster. It returns once most stores have answered
 // or after historyCheckTimeout, and then goes on asking until they have.
-func (s *server) watchHistory(ctx context.Context) (context.Context, *historyWatch) {
-	ctx, stop := context.WithCancelCause(ctx)
-	watch := &historyWatch{server: s, stop: stop, startTimestamp: s.machine.GetView().Timestamp, done: make(chan struct{})}
+func (s *server) watchHistory(leadership context.Context) (context.Context, *historyWatch) {
+	ctx, stop := context.WithCancelCause(leadership)
+	watch := &historyWatch{
+		server: s, stop: stop, startTimestamp: cmp.Or(s.machine.GetHistoryLimit(), s.machine.GetView().Timestamp),
+		leadership: leadership, done: make(chan struct{}),
+	}
 	// 'ordex admin recover' needs commits while groups are closed, and may have found no majority of any.
-	watch.isConfirmed.Store(s.machine.GetClusterVersion() < version.Sale || len(s.machine.GetRecovery().GetSurvivors()) > 0)
+	if s.machine.GetClusterVersion() < version.Sale || len(s.machine.GetRecovery().GetSurvivors()) > 0 {
+		watch.confirmHistory()
+	}
 	go func() {
 		defer close(watch.done)
 		watch.askStores(ctx)
@@ -58,7 +70,37 @@ func (s *server) watchHistory(ctx context.Context) (context.Context, *historyWat
 	case <-watch.done:
 	case <-time.After(historyCheckTimeout):
 	}
+	watch.limitMutex.Lock()
+	defer watch.limitMutex.Unlock()
+	// The leader's own updates take timestamps, with which a successor would overtake the stores.
+	if !watch.isConfirmed.Load() && ctx.Err() == nil && s.machine.GetClusterVersion() >= version.Correctness {
+		watch.replicateLimit(watch.startTimestamp)
+	}
 	return ctx, watch
+}
+
+// replicateLimit reports whether limit is committed, which fails only with the leadership. The caller holds limitMutex.
+func (w *historyWatch) replicateLimit(limit uint64) bool {
+	for w.machine.GetHistoryLimit() != limit && w.propose(w.leadership, metapb.MethodLimitHistory, &metapb.LimitHistoryCommand{Limit: limit}, nil) != nil {
+		if wait.Sleep(w.leadership, historyRetryInterval) != nil {
+			return false
+		}
+	}
+	return w.leadership.Err() == nil
+}
+
+func (w *historyWatch) confirmHistory() {
+	w.limitMutex.Lock()
+	defer w.limitMutex.Unlock()
+	if w.replicateLimit(0) {
+		w.isConfirmed.Store(true)
+	}
+}
+
+// isHistoryConfirmed reports whether this member leads with a state that the stores have confirmed, or an operator has chosen.
+func (s *server) isHistoryConfirmed() bool {
+	leader := s.leader.Load()
+	return leader != nil && leader.history.isConfirmed.Load() || s.survey.Load() != nil
 }
 
 // getTimestampLimit returns the highest timestamp that a store of this history can have seen.
@@ -93,7 +135,7 @@ func (w *historyWatch) checkReply(ctx context.Context, reply *storepb.InspectRep
 	isAccepted := reply != nil && w.checkTimestamp(ctx, max(reply.DroppedGroups.GetTimestamp(), reply.ConfirmedTimestamp))
 	if isAccepted && reply.ConfirmedTimestamp != 0 {
 		// The previous leader was serving seconds ago, which is too recent for a recovery in between.
-		w.isConfirmed.Store(true)
+		w.confirmHistory()
 	}
 	return isAccepted
 }
@@ -137,11 +179,11 @@ func (w *historyWatch) askStores(ctx context.Context) {
 			return
 		}
 		if len(groups) == 0 || hasMajority(storeIDs) {
-			w.isConfirmed.Store(true)
+			w.confirmHistory()
 			return
 		}
 		if isDue && slices.ContainsFunc(groups, func(group *feed.Group) bool { return hasMajority(group.StoreIds) }) {
-			w.isConfirmed.Store(true)
+			w.confirmHistory()
 		}
 		select {
 		case <-ctx.Done():

@@ -72,3 +72,45 @@ func TestOwnTimestampsOfAnUnconfirmedLeaderDoNotOvertakeAStore(t *testing.T) {
 	_, err = client.RegisterStore(ctx, &metapb.RegisterStoreRequest{DiskId: 10, Address: address, SeenTimestamp: status.Timestamp})
 	require.Error(t, err)
 }
+
+func TestTimestampsOfAnUnconfirmedPredecessorDoNotOvertakeAStore(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, Config{})
+	c.stopStores()
+	c.restartMember(0, false)
+	client, address := c.newClient(), reserveAddresses(t, 1)[0]
+	_, err := client.RegisterStore(c.newContext(), &metapb.RegisterStoreRequest{DiskId: 10, Address: address})
+	require.NoError(t, err)
+	status, err := client.GetClusterStatus(c.newContext())
+	require.NoError(t, err)
+	c.restartMember(0, false)
+	_, err = client.GetClusterStatus(c.newContext())
+	require.NoError(t, err)
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err = client.RegisterStore(ctx, &metapb.RegisterStoreRequest{DiskId: 10, Address: address, SeenTimestamp: status.Timestamp})
+	require.Error(t, err)
+}
+
+func TestLateConfirmationLiftsTheLimitForLaterLeaders(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, Config{})
+	c.stopStores()
+	c.restartMember(0, false)
+	client, address := c.newClient(), reserveAddresses(t, 1)[0]
+	topology, err := client.GetTopology(c.newContext())
+	require.NoError(t, err)
+	_, err = client.RegisterStore(c.newContext(), &metapb.RegisterStoreRequest{DiskId: 10, Address: address})
+	require.NoError(t, err)
+	for _, store := range topology.Stores {
+		c.startStore(store.Address)
+	}
+	require.NoError(t, c.reserveCounter(testTimeout))
+	status, err := client.GetClusterStatus(c.newContext())
+	require.NoError(t, err)
+
+	c.inspection.Store(&storepb.InspectReply{DroppedGroups: &storepb.DroppedGroups{Timestamp: status.Timestamp}})
+	c.restartMember(0, false)
+	require.NoError(t, c.reserveCounter(testTimeout))
+}

@@ -115,7 +115,8 @@ func (s *server) openReplica() (err error) {
 		Settings:  s.config.Replication,
 		Self:      replication.Node{ID: uint32(index + 1), Address: address},
 
-		RuntimeDirectory: s.config.RuntimeDirectory,
+		RuntimeDirectory:       s.config.RuntimeDirectory,
+		IsMetaHistoryConfirmed: s.isHistoryConfirmed,
 	}
 	if machine.GetClusterVersion() < version.Integrity {
 		config.InspectMetaLog = s.adoptLoggedVersion3

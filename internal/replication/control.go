@@ -3,12 +3,17 @@ package replication
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
 	"ordex.invalid/ordex.git/internal/replication/logstore"
 )
+
+// maxSkippedTermCount leaves most terms of an epoch for its elections.
+const maxSkippedTermCount = 1 << 24
 
 // handleControl serves a Coordinator. It answers once the effect is durable.
 func (h *Host) handleControl(ctx context.Context, request *replicationpb.ControlRequest) (*replicationpb.ReplicaState, error) {
@@ -96,6 +101,10 @@ func (m *member) form(membership *replicationpb.Membership, command []byte) erro
 		return err
 	}
 	m.log.Append([]*raftpb.Entry{entry})
+	if m.groupID == metaGroupID {
+		// Old copies can form an epoch again. With other terms, their entries do not pass for those of the latest directories.
+		m.node, m.term, m.vote = nil, entry.GetTerm()+rand.Uint64N(maxSkippedTermCount), raft.None
+	}
 	m.enterEpoch(membership)
 	// Raft takes the log for durable, so the campaign follows the fsync.
 	m.host.afterSync = append(m.host.afterSync, m.campaign)

@@ -79,10 +79,16 @@ func (m *member) applyEpochStart() {
 	m.applier.applyAll(getPosition(offset))
 }
 
-// mayWipe reports whether a leader admits a diverged joiner on nodeID that wipes its state at admission. Until the
-// leader has committed, it admits only as many as its quorum needs, in order of node ID, and the others keep their copies.
-func (m *member) mayWipe(nodeID uint32) bool {
-	return m.leading.isEstablished || !m.configuration.hasQuorum(raft.None, func(other *peer) bool {
-		return other.node.ID < nodeID && m.host.isResponsive(other)
+// lacksEntry reports whether another log that has position is no prefix of this one. It is false below the first entry.
+func (m *member) lacksEntry(position Position) bool {
+	firstIndex, _ := m.log.FirstIndex()
+	return position.Index+1 >= firstIndex && !m.log.Holds(position.Term, position.Index)
+}
+
+// isNeededForQuorum reports whether a leader admits a joiner on nodeID whose admission could destroy a last copy. It admits
+// only as many of those as its quorum needs, in order of node ID.
+func (m *member) isNeededForQuorum(nodeID uint32) bool {
+	return !m.configuration.hasQuorum(raft.None, func(other *peer) bool {
+		return m.host.isResponsive(other) && other.node.ID != nodeID && (other.node.ID < nodeID || !m.leading.deferredIDs[other.replicaID])
 	})
 }

@@ -69,6 +69,8 @@ type Config struct {
 	PrepareTransfer func(replica *Replica, proceed func())
 	// InspectMetaLog may be nil. OpenMetaHost passes it the commands of the log, committed or not, before the member contacts any other.
 	InspectMetaLog func(commands [][]byte)
+	// IsMetaHistoryConfirmed, unless nil, is false while meta's leader may run on an old copy of its directory. It must not block.
+	IsMetaHistoryConfirmed func() bool
 	// RuntimeDirectory, unless empty, is where a member of meta records its Raft identity. No rollback of Directory may affect it.
 	RuntimeDirectory string
 }
@@ -90,13 +92,14 @@ func newEnvironment(config Config, defaultSegmentBytes uint32, tickInterval time
 
 // Host runs all replicas of one process over one log.
 type Host struct {
-	self             Node
-	network          network
-	fileStore        FileStore
-	getRoundInterval func() time.Duration
-	prepareTransfer  func(replica *Replica, proceed func())
-	tickInterval     time.Duration
-	openStateMachine func(groupID uint32) (StateMachine, error)
+	self                   Node
+	network                network
+	fileStore              FileStore
+	getRoundInterval       func() time.Duration
+	prepareTransfer        func(replica *Replica, proceed func())
+	isMetaHistoryConfirmed func() bool
+	tickInterval           time.Duration
+	openStateMachine       func(groupID uint32) (StateMachine, error)
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
@@ -172,7 +175,8 @@ func newHost(config Config, env environment, openStateMachine func(uint32) (Stat
 	}
 	h := &Host{
 		self: config.Self, fileStore: config.Files, getRoundInterval: config.GetRoundInterval, prepareTransfer: config.PrepareTransfer,
-		network: env.network, tickInterval: env.tickInterval, openStateMachine: openStateMachine,
+		isMetaHistoryConfirmed: config.IsMetaHistoryConfirmed,
+		network:                env.network, tickInterval: env.tickInterval, openStateMachine: openStateMachine,
 		fetchSemaphore:   semaphore.NewWeighted(maxConcurrentFetches),
 		snapshotLimiter:  rate.NewLimiter(config.getCopyRate(), snapshotChunkBytes),
 		paceSnapshot:     config.PaceSnapshot,

@@ -29,13 +29,17 @@ func (m *member) sendJoin(destination link) {
 	if m.canResumeIdentity() {
 		return
 	}
-	sendProto(destination, methodJoin, &replicationpb.JoinRequest{
+	request := &replicationpb.JoinRequest{
 		GroupId:    m.groupID,
 		Member:     &replicationpb.Member{ReplicaId: m.replicaID, Node: m.host.self.encode(), IsLearner: true},
 		Applied:    m.GetAppliedPosition().encode(),
 		MinEpoch:   m.getMinEpoch(),
 		KeepsState: m.groupID != metaGroupID,
-	})
+	}
+	if m.groupID == metaGroupID {
+		request.Last = getLastPosition(m.log).encode()
+	}
+	sendProto(destination, methodJoin, request)
 }
 
 // listKnownNodes returns the nodes of the assignment and of the configuration, without duplicates.
@@ -89,7 +93,7 @@ func (m *member) handleJoin(source link, request *replicationpb.JoinRequest) {
 	isTaken := node.ID == m.host.self.ID || slices.ContainsFunc(m.configuration.peers, func(holder *peer) bool {
 		return holder.node.ID == node.ID && holder.node.Address != node.Address && m.host.isResponsive(holder)
 	})
-	if !isTaken && containsNode(m.assignment.Load().GetVoters(), node.ID) {
+	if !isTaken && !m.mayLoseCommits(decodePosition(request.GetLast())) && containsNode(m.assignment.Load().GetVoters(), node.ID) {
 		m.leading.joiners[node.ID] = candidate
 		m.reconcileMembership()
 	}
@@ -100,17 +104,17 @@ func (m *member) admit(admitted joiner) {
 	// Within one epoch, applied entries never differ. Across epochs, the joiner
 	// verifies a position below this leader's log itself.
 	applied := decodePosition(admitted.request.GetApplied())
-	firstIndex, _ := m.log.FirstIndex()
-	hasDiverged := applied.Epoch() < m.configuration.getEpoch() && applied.Index+1 >= firstIndex && !m.log.Holds(applied.Term, applied.Index)
-	if hasDiverged && !admitted.request.GetKeepsState() && !m.mayWipe(admitted.request.GetMember().GetNode().GetId()) {
-		replicaID := admitted.request.GetMember().GetReplicaId()
-		progress := m.leading.voterProgress[replicaID]
-		progress.awaitsFirstCommit = true
-		m.leading.voterProgress[replicaID] = progress
+	last, epoch := decodePosition(admitted.request.GetLast()), m.configuration.getEpoch()
+	hasDiverged := applied.Epoch() < epoch && m.lacksEntry(applied)
+	mayLoseCopy := hasDiverged && !admitted.request.GetKeepsState() && !m.leading.isEstablished || last.Epoch() < epoch && m.mayLoseCommits(last)
+	replicaID := admitted.request.GetMember().GetReplicaId()
+	if mayLoseCopy && !m.isNeededForQuorum(admitted.request.GetMember().GetNode().GetId()) {
+		m.leading.deferredIDs[replicaID] = true
 		return
 	}
+	delete(m.leading.deferredIDs, replicaID)
 	sendProto(admitted.source, methodAdmission, &replicationpb.Admission{
-		GroupId: m.groupID, ReplicaId: admitted.request.GetMember().GetReplicaId(), Membership: m.configuration.membership,
+		GroupId: m.groupID, ReplicaId: replicaID, Membership: m.configuration.membership,
 		Applied: admitted.request.GetApplied(), HasDiverged: hasDiverged,
 	})
 }

@@ -35,6 +35,8 @@ type leadership struct {
 
 	// joiners holds the latest request of each node that waits for admission.
 	joiners map[uint32]joiner
+	// deferredIDs has the members whose admission waits, since it could destroy a last copy.
+	deferredIDs map[uint64]bool
 	// isChanging is set while a configuration change is uncommitted.
 	isChanging          bool
 	needsReconciliation bool
@@ -58,7 +60,7 @@ func (m *member) newLeadership() *leadership {
 	l := &leadership{
 		term: m.term, inheritedIndex: lastIndex, caughtUpIndex: lastIndex, nextCaughtUpIndex: lastIndex,
 		joiners: map[uint32]joiner{}, snapshots: map[uint64]context.CancelFunc{}, tenure: m.slowLeaderships.newTenure(),
-		voterProgress: map[uint64]voterProgress{},
+		voterProgress: map[uint64]voterProgress{}, deferredIDs: map[uint64]bool{},
 	}
 	l.ctx, l.cancel = context.WithCancel(m.host.ctx)
 	for _, follower := range m.configuration.peers {

@@ -14,8 +14,6 @@ import (
 // voterProgress has the highest index that a voter has acknowledged in this term, and the highest that Raft knows of.
 type voterProgress struct {
 	acknowledgedIndex, releasedIndex uint64
-	// awaitsFirstCommit marks a diverged voter that mayWipe keeps out until then, so that this commit cannot wait for it.
-	awaitsFirstCommit bool
 }
 
 // stepMessage passes message to Raft. Only an acknowledgment to meta's leader can be delayed.
@@ -56,9 +54,8 @@ func (m *member) getCopiedIndex() uint64 {
 	}
 	indexes := append(make([]uint64, 0, 8), m.leading.voterProgress[m.replicaID].acknowledgedIndex)
 	for _, other := range m.configuration.peers {
-		progress := m.leading.voterProgress[other.replicaID]
-		if !other.isLearner && m.host.isReachable(other) && (!progress.awaitsFirstCommit || m.leading.isEstablished) {
-			indexes = append(indexes, progress.acknowledgedIndex)
+		if !other.isLearner && m.host.isReachable(other) && !m.leading.deferredIDs[other.replicaID] {
+			indexes = append(indexes, m.leading.voterProgress[other.replicaID].acknowledgedIndex)
 		}
 	}
 	slices.Sort(indexes)

@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
 )
@@ -12,7 +13,14 @@ import (
 // replaced, or a later timeline begins.
 const outdatedEpochOffset = replicationpb.EpochsPerTimeline - 1
 
-// MarkOutdated ends the epoch of replica, which leads meta and lacks commits.
+// mayLoseCommits reports whether the admission of a member whose log ends at last would replace entries that this leader may
+// lack only because it runs on an old copy.
+func (m *member) mayLoseCommits(last Position) bool {
+	isConfirmed := m.host.isMetaHistoryConfirmed
+	return isConfirmed != nil && last.Index > 0 && m.lacksEntry(last) && !isConfirmed()
+}
+
+// MarkOutdated ends the epoch of replica, which leads meta and lacks commits. It leaves out the voters that have other entries.
 func (c *Coordinator) MarkOutdated(ctx context.Context, replica *Replica) {
 	term, members := replica.AppendMembers(nil)
 	var nodes []Node
@@ -21,7 +29,17 @@ func (c *Coordinator) MarkOutdated(ctx context.Context, replica *Replica) {
 			nodes = append(nodes, member.Node)
 		}
 	}
-	c.RequestPromises(ctx, metaGroupID, replicationpb.GetTimeline(term)*replicationpb.EpochsPerTimeline+outdatedEpochOffset, Position{}, nodes)
+	responses := c.Inspect(ctx, metaGroupID, Position{}, nodes)
+	if replica.host.runInLoop(ctx, func() error {
+		responses = slices.DeleteFunc(responses, func(response Response) bool {
+			last := decodePosition(response.State.GetLast())
+			return last.Epoch() < getEpoch(term) && replica.member.mayLoseCommits(last)
+		})
+		return nil
+	}) == nil {
+		epoch := replicationpb.GetTimeline(term)*replicationpb.EpochsPerTimeline + outdatedEpochOffset
+		c.RequestPromises(ctx, metaGroupID, epoch, Position{}, ListResponders(responses))
+	}
 }
 
 func isOutdated(response Response) bool {

@@ -74,6 +74,8 @@ type cluster struct {
 	lastStoreID    uint32
 	hasLargeWrites bool
 	nextValue      atomic.Int64
+	// isMetaUnconfirmed stands for stores that have not answered meta's leader.
+	isMetaUnconfirmed atomic.Bool
 
 	mutex  sync.Mutex
 	stores []*machine
@@ -146,7 +148,7 @@ func (c *cluster) startMeta(m *machine, p *process) {
 	m.runtimeFiles = cmp.Or(m.runtimeFiles, vfs.NewMem())
 	identityFile, err := m.runtimeFiles.OpenReadWrite("identity", vfs.WriteCategoryUnspecified)
 	require.NoError(c.t, err)
-	endpoint.IdentityFile = identityFile
+	endpoint.IdentityFile, endpoint.IsMetaHistoryConfirmed = identityFile, func() bool { return !c.isMetaUnconfirmed.Load() }
 	host, replica, err := endpoint.OpenMetaHost(m.metaID, m.disk.getFileSystem(), slices.Clone(c.metaAddresses), m.disk.getMachine(0))
 	require.NoError(c.t, err)
 	p.host, p.directory = host, newMetaDirectory(m.disk.getMachine(0), replica)

@@ -115,9 +115,10 @@ func (n *SimulatedNetwork) Travel(ctx context.Context, from, to string) bool {
 
 // Endpoint is one run of a process at an address.
 type Endpoint struct {
-	Files        FileStore
-	GetDiskUsage func() diskspace.Usage
-	IdentityFile vfs.File
+	Files                  FileStore
+	GetDiskUsage           func() diskspace.Usage
+	IdentityFile           vfs.File
+	IsMetaHistoryConfirmed func() bool
 
 	network *SimulatedNetwork
 	address string
@@ -150,7 +151,7 @@ func (e *Endpoint) OpenStoreHost(id uint32, fileSystem vfs.FS, open func(uint32)
 
 func (e *Endpoint) OpenMetaHost(id uint32, fileSystem vfs.FS, addresses []string, machine MetaStateMachine) (*Host, *Replica, error) {
 	config, env := e.newConfig(id, fileSystem, metaTickInterval)
-	env.identityFile = e.IdentityFile
+	env.identityFile, config.IsMetaHistoryConfirmed = e.IdentityFile, e.IsMetaHistoryConfirmed
 	return openMetaHost(config, env, addresses, machine)
 }
 

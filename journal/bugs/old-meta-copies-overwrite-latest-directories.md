@@ -10,4 +10,4 @@
   latest log, so a divergence could go unnoticed.
 - **Test:** `TestOldCopiesOfMetaDoNotOverwriteItsLatestDirectories`.
 - **Cost:** It needs cluster version 5. The mark is on disk, so rolling back the stores afterwards does not resume meta. A member that joins before any store has
-  answered is still overwritten, so the manual says to stop all members first.
+  answered needed [another fix](old-meta-copies-run-unchecked-before-stores.md).

@@ -5,4 +5,4 @@
 - **Cause:** It published that stores and groups were down, and each of those updates took a timestamp.
 - **Fix:** Until its history is confirmed, a leader compares with its timestamp at the election, and sends the stores none.
 - **Test:** `TestOwnTimestampsOfAnUnconfirmedLeaderDoNotOvertakeAStore`.
-- **Cost:** None. A second election before any store answers starts from the advanced timestamp.
+- **Cost:** None. A second election before any store answers needed [another fix](old-meta-copies-run-unchecked-before-stores.md).

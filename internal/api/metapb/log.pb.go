@@ -638,6 +638,51 @@ func (x *BeginMovesReply) GetMoveIds() []uint64 {
 	return nil
 }
 
+// LimitHistoryCommand records that no store has received a timestamp above limit. A limit of 0 ends that. From cluster version 5 on.
+type LimitHistoryCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Limit         uint64                 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LimitHistoryCommand) Reset() {
+	*x = LimitHistoryCommand{}
+	mi := &file_internal_api_metapb_log_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LimitHistoryCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LimitHistoryCommand) ProtoMessage() {}
+
+func (x *LimitHistoryCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_log_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LimitHistoryCommand.ProtoReflect.Descriptor instead.
+func (*LimitHistoryCommand) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LimitHistoryCommand) GetLimit() uint64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
 // RecordFilledGroupsCommand says that the groups up to last_group_id have received their share of the ranges.
 type RecordFilledGroupsCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -648,7 +693,7 @@ type RecordFilledGroupsCommand struct {
 
 func (x *RecordFilledGroupsCommand) Reset() {
 	*x = RecordFilledGroupsCommand{}
-	mi := &file_internal_api_metapb_log_proto_msgTypes[9]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +705,7 @@ func (x *RecordFilledGroupsCommand) String() string {
 func (*RecordFilledGroupsCommand) ProtoMessage() {}
 
 func (x *RecordFilledGroupsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_log_proto_msgTypes[9]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +718,7 @@ func (x *RecordFilledGroupsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordFilledGroupsCommand.ProtoReflect.Descriptor instead.
 func (*RecordFilledGroupsCommand) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{9}
+	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecordFilledGroupsCommand) GetLastGroupId() uint32 {
@@ -695,7 +740,7 @@ type StepMoveCommand struct {
 
 func (x *StepMoveCommand) Reset() {
 	*x = StepMoveCommand{}
-	mi := &file_internal_api_metapb_log_proto_msgTypes[10]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +752,7 @@ func (x *StepMoveCommand) String() string {
 func (*StepMoveCommand) ProtoMessage() {}
 
 func (x *StepMoveCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_log_proto_msgTypes[10]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +765,7 @@ func (x *StepMoveCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepMoveCommand.ProtoReflect.Descriptor instead.
 func (*StepMoveCommand) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{10}
+	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StepMoveCommand) GetMoveId() uint64 {
@@ -748,7 +793,7 @@ type GroupResolution struct {
 
 func (x *GroupResolution) Reset() {
 	*x = GroupResolution{}
-	mi := &file_internal_api_metapb_log_proto_msgTypes[11]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +805,7 @@ func (x *GroupResolution) String() string {
 func (*GroupResolution) ProtoMessage() {}
 
 func (x *GroupResolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_log_proto_msgTypes[11]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +818,7 @@ func (x *GroupResolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupResolution.ProtoReflect.Descriptor instead.
 func (*GroupResolution) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{11}
+	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupResolution) GetPosition() *Position {
@@ -808,7 +853,7 @@ type CollectGarbageCommand struct {
 
 func (x *CollectGarbageCommand) Reset() {
 	*x = CollectGarbageCommand{}
-	mi := &file_internal_api_metapb_log_proto_msgTypes[12]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +865,7 @@ func (x *CollectGarbageCommand) String() string {
 func (*CollectGarbageCommand) ProtoMessage() {}
 
 func (x *CollectGarbageCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_log_proto_msgTypes[12]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +878,7 @@ func (x *CollectGarbageCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageCommand.ProtoReflect.Descriptor instead.
 func (*CollectGarbageCommand) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{12}
+	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CollectGarbageCommand) GetGcWatermark() uint64 {
@@ -889,7 +934,7 @@ type RecordCursor struct {
 
 func (x *RecordCursor) Reset() {
 	*x = RecordCursor{}
-	mi := &file_internal_api_metapb_log_proto_msgTypes[13]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +946,7 @@ func (x *RecordCursor) String() string {
 func (*RecordCursor) ProtoMessage() {}
 
 func (x *RecordCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_log_proto_msgTypes[13]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +959,7 @@ func (x *RecordCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordCursor.ProtoReflect.Descriptor instead.
 func (*RecordCursor) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{13}
+	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecordCursor) GetTimestamp() uint64 {
@@ -948,7 +993,7 @@ type GroupProgress struct {
 
 func (x *GroupProgress) Reset() {
 	*x = GroupProgress{}
-	mi := &file_internal_api_metapb_log_proto_msgTypes[14]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1005,7 @@ func (x *GroupProgress) String() string {
 func (*GroupProgress) ProtoMessage() {}
 
 func (x *GroupProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_log_proto_msgTypes[14]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1018,7 @@ func (x *GroupProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupProgress.ProtoReflect.Descriptor instead.
 func (*GroupProgress) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{14}
+	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupProgress) GetGroupId() uint32 {
@@ -1028,7 +1073,7 @@ type TransactionRecords struct {
 
 func (x *TransactionRecords) Reset() {
 	*x = TransactionRecords{}
-	mi := &file_internal_api_metapb_log_proto_msgTypes[15]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1085,7 @@ func (x *TransactionRecords) String() string {
 func (*TransactionRecords) ProtoMessage() {}
 
 func (x *TransactionRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_log_proto_msgTypes[15]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1098,7 @@ func (x *TransactionRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecords.ProtoReflect.Descriptor instead.
 func (*TransactionRecords) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{15}
+	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TransactionRecords) GetIds() []uint64 {
@@ -1119,6 +1164,8 @@ type Checkpoint struct {
 	PlacedRangeCount   uint64            `protobuf:"varint,13,opt,name=placed_range_count,json=placedRangeCount,proto3" json:"placed_range_count,omitempty"`
 	// replaced_tables is in the order of the rewrites. From cluster version 5 on.
 	ReplacedTables []*ReplacedTable `protobuf:"bytes,81,rep,name=replaced_tables,json=replacedTables,proto3" json:"replaced_tables,omitempty"`
+	// history_limit is that of the last LimitHistoryCommand.
+	HistoryLimit uint64 `protobuf:"varint,88,opt,name=history_limit,json=historyLimit,proto3" json:"history_limit,omitempty"`
 	// range_floors maps an index ID to the range count below which nothing merges automatically.
 	RangeFloors map[uint32]uint64 `protobuf:"bytes,14,rep,name=range_floors,json=rangeFloors,proto3" json:"range_floors,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// last_writes maps a table ID to the timestamp of the last commit that used the table.
@@ -1140,7 +1187,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_api_metapb_log_proto_msgTypes[16]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1199,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_log_proto_msgTypes[16]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1212,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{16}
+	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Checkpoint) GetApplied() *Position {
@@ -1273,6 +1320,13 @@ func (x *Checkpoint) GetReplacedTables() []*ReplacedTable {
 	return nil
 }
 
+func (x *Checkpoint) GetHistoryLimit() uint64 {
+	if x != nil {
+		return x.HistoryLimit
+	}
+	return 0
+}
+
 func (x *Checkpoint) GetRangeFloors() map[uint32]uint64 {
 	if x != nil {
 		return x.RangeFloors
@@ -1368,7 +1422,7 @@ type SerializableWrite struct {
 
 func (x *SerializableWrite) Reset() {
 	*x = SerializableWrite{}
-	mi := &file_internal_api_metapb_log_proto_msgTypes[17]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1434,7 @@ func (x *SerializableWrite) String() string {
 func (*SerializableWrite) ProtoMessage() {}
 
 func (x *SerializableWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_log_proto_msgTypes[17]
+	mi := &file_internal_api_metapb_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1447,7 @@ func (x *SerializableWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SerializableWrite.ProtoReflect.Descriptor instead.
 func (*SerializableWrite) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{17}
+	return file_internal_api_metapb_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SerializableWrite) GetTimestamp() uint64 {
@@ -1459,7 +1513,9 @@ const file_internal_api_metapb_log_proto_rawDesc = "" +
 	"\x05moves\x18\x01 \x03(\v2\x11.ordex.store.MoveR\x05moves\x12\x1c\n" +
 	"\tautomatic\x18\x02 \x01(\bR\tautomatic\",\n" +
 	"\x0fBeginMovesReply\x12\x19\n" +
-	"\bmove_ids\x18\x01 \x03(\x04R\amoveIds\"?\n" +
+	"\bmove_ids\x18\x01 \x03(\x04R\amoveIds\"+\n" +
+	"\x13LimitHistoryCommand\x12\x14\n" +
+	"\x05limit\x18\x01 \x01(\x04R\x05limit\"?\n" +
 	"\x19RecordFilledGroupsCommand\x12\"\n" +
 	"\rlast_group_id\x18\x01 \x01(\rR\vlastGroupId\"^\n" +
 	"\x0fStepMoveCommand\x12\x17\n" +
@@ -1494,7 +1550,7 @@ const file_internal_api_metapb_log_proto_rawDesc = "" +
 	"\boutcomes\x18\x03 \x03(\x0e2\x13.ordex.meta.OutcomeR\boutcomes\x12!\n" +
 	"\fgroup_counts\x18\x04 \x03(\rR\vgroupCounts\x12\x1b\n" +
 	"\tgroup_ids\x18\x05 \x03(\rR\bgroupIds\x12$\n" +
-	"\x0eis_short_lived\x18\x06 \x03(\bR\fisShortLived\"\xaa\x0e\n" +
+	"\x0eis_short_lived\x18\x06 \x03(\bR\fisShortLived\"\xcf\x0e\n" +
 	"\n" +
 	"Checkpoint\x12.\n" +
 	"\aapplied\x18\x01 \x01(\v2\x14.ordex.meta.PositionR\aapplied\x12\x1d\n" +
@@ -1514,7 +1570,8 @@ const file_internal_api_metapb_log_proto_rawDesc = "" +
 	"lastMoveId\x120\n" +
 	"\x14completed_move_count\x18\f \x01(\x04R\x12completedMoveCount\x12,\n" +
 	"\x12placed_range_count\x18\r \x01(\x04R\x10placedRangeCount\x12B\n" +
-	"\x0freplaced_tables\x18Q \x03(\v2\x19.ordex.meta.ReplacedTableR\x0ereplacedTables\x12J\n" +
+	"\x0freplaced_tables\x18Q \x03(\v2\x19.ordex.meta.ReplacedTableR\x0ereplacedTables\x12#\n" +
+	"\rhistory_limit\x18X \x01(\x04R\fhistoryLimit\x12J\n" +
 	"\frange_floors\x18\x0e \x03(\v2'.ordex.meta.Checkpoint.RangeFloorsEntryR\vrangeFloors\x12G\n" +
 	"\vlast_writes\x18\x0f \x03(\v2&.ordex.meta.Checkpoint.LastWritesEntryR\n" +
 	"lastWrites\x12@\n" +
@@ -1565,7 +1622,7 @@ func file_internal_api_metapb_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_api_metapb_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_api_metapb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_api_metapb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_api_metapb_log_proto_goTypes = []any{
 	(MovePhase)(0),                    // 0: ordex.meta.MovePhase
 	(*Update)(nil),                    // 1: ordex.meta.Update
@@ -1577,75 +1634,76 @@ var file_internal_api_metapb_log_proto_goTypes = []any{
 	(*MoveRecord)(nil),                // 7: ordex.meta.MoveRecord
 	(*BeginMovesCommand)(nil),         // 8: ordex.meta.BeginMovesCommand
 	(*BeginMovesReply)(nil),           // 9: ordex.meta.BeginMovesReply
-	(*RecordFilledGroupsCommand)(nil), // 10: ordex.meta.RecordFilledGroupsCommand
-	(*StepMoveCommand)(nil),           // 11: ordex.meta.StepMoveCommand
-	(*GroupResolution)(nil),           // 12: ordex.meta.GroupResolution
-	(*CollectGarbageCommand)(nil),     // 13: ordex.meta.CollectGarbageCommand
-	(*RecordCursor)(nil),              // 14: ordex.meta.RecordCursor
-	(*GroupProgress)(nil),             // 15: ordex.meta.GroupProgress
-	(*TransactionRecords)(nil),        // 16: ordex.meta.TransactionRecords
-	(*Checkpoint)(nil),                // 17: ordex.meta.Checkpoint
-	(*SerializableWrite)(nil),         // 18: ordex.meta.SerializableWrite
-	nil,                               // 19: ordex.meta.Checkpoint.CountersEntry
-	nil,                               // 20: ordex.meta.Checkpoint.CounterRetirementsEntry
-	nil,                               // 21: ordex.meta.Checkpoint.DroppedIndexesEntry
-	nil,                               // 22: ordex.meta.Checkpoint.RangeFloorsEntry
-	nil,                               // 23: ordex.meta.Checkpoint.LastWritesEntry
-	(*replicationpb.GroupRecord)(nil), // 24: ordex.replication.GroupRecord
-	(*Store)(nil),                     // 25: ordex.meta.Store
-	(*Position)(nil),                  // 26: ordex.meta.Position
-	(*Table)(nil),                     // 27: ordex.meta.Table
-	(*DatabaseSettings)(nil),          // 28: ordex.meta.DatabaseSettings
-	(*ObjectLock)(nil),                // 29: ordex.meta.ObjectLock
-	(Membership)(0),                   // 30: ordex.meta.Membership
-	(*storepb.Move)(nil),              // 31: ordex.store.Move
-	(Outcome)(0),                      // 32: ordex.meta.Outcome
-	(*ReplacedTable)(nil),             // 33: ordex.meta.ReplacedTable
-	(*AdvisoryTable)(nil),             // 34: ordex.meta.AdvisoryTable
-	(*ObjectLockTable)(nil),           // 35: ordex.meta.ObjectLockTable
-	(*JobRecord)(nil),                 // 36: ordex.meta.JobRecord
-	(*ChangeLog)(nil),                 // 37: ordex.meta.ChangeLog
-	(*History)(nil),                   // 38: ordex.meta.History
-	(*Recovery)(nil),                  // 39: ordex.meta.Recovery
-	(*IndexAccess)(nil),               // 40: ordex.meta.IndexAccess
+	(*LimitHistoryCommand)(nil),       // 10: ordex.meta.LimitHistoryCommand
+	(*RecordFilledGroupsCommand)(nil), // 11: ordex.meta.RecordFilledGroupsCommand
+	(*StepMoveCommand)(nil),           // 12: ordex.meta.StepMoveCommand
+	(*GroupResolution)(nil),           // 13: ordex.meta.GroupResolution
+	(*CollectGarbageCommand)(nil),     // 14: ordex.meta.CollectGarbageCommand
+	(*RecordCursor)(nil),              // 15: ordex.meta.RecordCursor
+	(*GroupProgress)(nil),             // 16: ordex.meta.GroupProgress
+	(*TransactionRecords)(nil),        // 17: ordex.meta.TransactionRecords
+	(*Checkpoint)(nil),                // 18: ordex.meta.Checkpoint
+	(*SerializableWrite)(nil),         // 19: ordex.meta.SerializableWrite
+	nil,                               // 20: ordex.meta.Checkpoint.CountersEntry
+	nil,                               // 21: ordex.meta.Checkpoint.CounterRetirementsEntry
+	nil,                               // 22: ordex.meta.Checkpoint.DroppedIndexesEntry
+	nil,                               // 23: ordex.meta.Checkpoint.RangeFloorsEntry
+	nil,                               // 24: ordex.meta.Checkpoint.LastWritesEntry
+	(*replicationpb.GroupRecord)(nil), // 25: ordex.replication.GroupRecord
+	(*Store)(nil),                     // 26: ordex.meta.Store
+	(*Position)(nil),                  // 27: ordex.meta.Position
+	(*Table)(nil),                     // 28: ordex.meta.Table
+	(*DatabaseSettings)(nil),          // 29: ordex.meta.DatabaseSettings
+	(*ObjectLock)(nil),                // 30: ordex.meta.ObjectLock
+	(Membership)(0),                   // 31: ordex.meta.Membership
+	(*storepb.Move)(nil),              // 32: ordex.store.Move
+	(Outcome)(0),                      // 33: ordex.meta.Outcome
+	(*ReplacedTable)(nil),             // 34: ordex.meta.ReplacedTable
+	(*AdvisoryTable)(nil),             // 35: ordex.meta.AdvisoryTable
+	(*ObjectLockTable)(nil),           // 36: ordex.meta.ObjectLockTable
+	(*JobRecord)(nil),                 // 37: ordex.meta.JobRecord
+	(*ChangeLog)(nil),                 // 38: ordex.meta.ChangeLog
+	(*History)(nil),                   // 39: ordex.meta.History
+	(*Recovery)(nil),                  // 40: ordex.meta.Recovery
+	(*IndexAccess)(nil),               // 41: ordex.meta.IndexAccess
 }
 var file_internal_api_metapb_log_proto_depIdxs = []int32{
-	24, // 0: ordex.meta.Update.groups:type_name -> ordex.replication.GroupRecord
-	25, // 1: ordex.meta.Update.stores:type_name -> ordex.meta.Store
-	26, // 2: ordex.meta.Update.required:type_name -> ordex.meta.Position
-	27, // 3: ordex.meta.Update.tables:type_name -> ordex.meta.Table
-	28, // 4: ordex.meta.Update.settings:type_name -> ordex.meta.DatabaseSettings
-	29, // 5: ordex.meta.Update.announcements:type_name -> ordex.meta.ObjectLock
-	28, // 6: ordex.meta.BootstrapCommand.settings:type_name -> ordex.meta.DatabaseSettings
-	24, // 7: ordex.meta.PutGroupsCommand.groups:type_name -> ordex.replication.GroupRecord
-	30, // 8: ordex.meta.SetMembershipCommand.membership:type_name -> ordex.meta.Membership
-	31, // 9: ordex.meta.MoveRecord.move:type_name -> ordex.store.Move
+	25, // 0: ordex.meta.Update.groups:type_name -> ordex.replication.GroupRecord
+	26, // 1: ordex.meta.Update.stores:type_name -> ordex.meta.Store
+	27, // 2: ordex.meta.Update.required:type_name -> ordex.meta.Position
+	28, // 3: ordex.meta.Update.tables:type_name -> ordex.meta.Table
+	29, // 4: ordex.meta.Update.settings:type_name -> ordex.meta.DatabaseSettings
+	30, // 5: ordex.meta.Update.announcements:type_name -> ordex.meta.ObjectLock
+	29, // 6: ordex.meta.BootstrapCommand.settings:type_name -> ordex.meta.DatabaseSettings
+	25, // 7: ordex.meta.PutGroupsCommand.groups:type_name -> ordex.replication.GroupRecord
+	31, // 8: ordex.meta.SetMembershipCommand.membership:type_name -> ordex.meta.Membership
+	32, // 9: ordex.meta.MoveRecord.move:type_name -> ordex.store.Move
 	0,  // 10: ordex.meta.MoveRecord.phase:type_name -> ordex.meta.MovePhase
-	31, // 11: ordex.meta.BeginMovesCommand.moves:type_name -> ordex.store.Move
-	26, // 12: ordex.meta.StepMoveCommand.positions:type_name -> ordex.meta.Position
-	26, // 13: ordex.meta.GroupResolution.position:type_name -> ordex.meta.Position
-	12, // 14: ordex.meta.CollectGarbageCommand.resolutions:type_name -> ordex.meta.GroupResolution
-	14, // 15: ordex.meta.CollectGarbageCommand.start:type_name -> ordex.meta.RecordCursor
-	32, // 16: ordex.meta.TransactionRecords.outcomes:type_name -> ordex.meta.Outcome
-	26, // 17: ordex.meta.Checkpoint.applied:type_name -> ordex.meta.Position
+	32, // 11: ordex.meta.BeginMovesCommand.moves:type_name -> ordex.store.Move
+	27, // 12: ordex.meta.StepMoveCommand.positions:type_name -> ordex.meta.Position
+	27, // 13: ordex.meta.GroupResolution.position:type_name -> ordex.meta.Position
+	13, // 14: ordex.meta.CollectGarbageCommand.resolutions:type_name -> ordex.meta.GroupResolution
+	15, // 15: ordex.meta.CollectGarbageCommand.start:type_name -> ordex.meta.RecordCursor
+	33, // 16: ordex.meta.TransactionRecords.outcomes:type_name -> ordex.meta.Outcome
+	27, // 17: ordex.meta.Checkpoint.applied:type_name -> ordex.meta.Position
 	1,  // 18: ordex.meta.Checkpoint.view:type_name -> ordex.meta.Update
-	19, // 19: ordex.meta.Checkpoint.counters:type_name -> ordex.meta.Checkpoint.CountersEntry
-	20, // 20: ordex.meta.Checkpoint.counter_retirements:type_name -> ordex.meta.Checkpoint.CounterRetirementsEntry
-	16, // 21: ordex.meta.Checkpoint.transactions:type_name -> ordex.meta.TransactionRecords
-	15, // 22: ordex.meta.Checkpoint.group_progress:type_name -> ordex.meta.GroupProgress
-	21, // 23: ordex.meta.Checkpoint.dropped_indexes:type_name -> ordex.meta.Checkpoint.DroppedIndexesEntry
+	20, // 19: ordex.meta.Checkpoint.counters:type_name -> ordex.meta.Checkpoint.CountersEntry
+	21, // 20: ordex.meta.Checkpoint.counter_retirements:type_name -> ordex.meta.Checkpoint.CounterRetirementsEntry
+	17, // 21: ordex.meta.Checkpoint.transactions:type_name -> ordex.meta.TransactionRecords
+	16, // 22: ordex.meta.Checkpoint.group_progress:type_name -> ordex.meta.GroupProgress
+	22, // 23: ordex.meta.Checkpoint.dropped_indexes:type_name -> ordex.meta.Checkpoint.DroppedIndexesEntry
 	7,  // 24: ordex.meta.Checkpoint.moves:type_name -> ordex.meta.MoveRecord
-	33, // 25: ordex.meta.Checkpoint.replaced_tables:type_name -> ordex.meta.ReplacedTable
-	22, // 26: ordex.meta.Checkpoint.range_floors:type_name -> ordex.meta.Checkpoint.RangeFloorsEntry
-	23, // 27: ordex.meta.Checkpoint.last_writes:type_name -> ordex.meta.Checkpoint.LastWritesEntry
-	34, // 28: ordex.meta.Checkpoint.advisory_locks:type_name -> ordex.meta.AdvisoryTable
-	35, // 29: ordex.meta.Checkpoint.object_locks:type_name -> ordex.meta.ObjectLockTable
-	36, // 30: ordex.meta.Checkpoint.jobs:type_name -> ordex.meta.JobRecord
-	37, // 31: ordex.meta.Checkpoint.change_log:type_name -> ordex.meta.ChangeLog
-	38, // 32: ordex.meta.Checkpoint.history:type_name -> ordex.meta.History
-	18, // 33: ordex.meta.Checkpoint.serializable_writes:type_name -> ordex.meta.SerializableWrite
-	39, // 34: ordex.meta.Checkpoint.recovery:type_name -> ordex.meta.Recovery
-	40, // 35: ordex.meta.SerializableWrite.keys:type_name -> ordex.meta.IndexAccess
+	34, // 25: ordex.meta.Checkpoint.replaced_tables:type_name -> ordex.meta.ReplacedTable
+	23, // 26: ordex.meta.Checkpoint.range_floors:type_name -> ordex.meta.Checkpoint.RangeFloorsEntry
+	24, // 27: ordex.meta.Checkpoint.last_writes:type_name -> ordex.meta.Checkpoint.LastWritesEntry
+	35, // 28: ordex.meta.Checkpoint.advisory_locks:type_name -> ordex.meta.AdvisoryTable
+	36, // 29: ordex.meta.Checkpoint.object_locks:type_name -> ordex.meta.ObjectLockTable
+	37, // 30: ordex.meta.Checkpoint.jobs:type_name -> ordex.meta.JobRecord
+	38, // 31: ordex.meta.Checkpoint.change_log:type_name -> ordex.meta.ChangeLog
+	39, // 32: ordex.meta.Checkpoint.history:type_name -> ordex.meta.History
+	19, // 33: ordex.meta.Checkpoint.serializable_writes:type_name -> ordex.meta.SerializableWrite
+	40, // 34: ordex.meta.Checkpoint.recovery:type_name -> ordex.meta.Recovery
+	41, // 35: ordex.meta.SerializableWrite.keys:type_name -> ordex.meta.IndexAccess
 	36, // [36:36] is the sub-list for method output_type
 	36, // [36:36] is the sub-list for method input_type
 	36, // [36:36] is the sub-list for extension type_name
@@ -1671,7 +1729,7 @@ func file_internal_api_metapb_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_metapb_log_proto_rawDesc), len(file_internal_api_metapb_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

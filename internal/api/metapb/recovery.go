@@ -12,6 +12,7 @@ const (
 	MethodBeginRecovery   transport.Method = 183 // BeginRecoveryCommand; Empty
 	MethodAdvanceRecovery transport.Method = 184 // AdvanceRecoveryCommand; Empty
 	MethodPreviewMember   transport.Method = 185 // Empty to any member; MemberPreview
+	MethodLimitHistory    transport.Method = 188 // only in the log: LimitHistoryCommand
 )
 
 // The names of the counters whose values a recovery must not repeat.

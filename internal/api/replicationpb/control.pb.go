@@ -502,7 +502,9 @@ type JoinRequest struct {
 	// is_damaged makes the message a member's request for a snapshot instead.
 	IsDamaged bool `protobuf:"varint,10,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
 	// keeps_state is false if the replica wipes its state when it is admitted with has_diverged.
-	KeepsState    bool `protobuf:"varint,11,opt,name=keeps_state,json=keepsState,proto3" json:"keeps_state,omitempty"`
+	KeepsState bool `protobuf:"varint,11,opt,name=keeps_state,json=keepsState,proto3" json:"keeps_state,omitempty"`
+	// The end of the log, in meta's group. Release 0.4 omits it.
+	Last          *LogPosition `protobuf:"bytes,12,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +579,13 @@ func (x *JoinRequest) GetKeepsState() bool {
 		return x.KeepsState
 	}
 	return false
+}
+
+func (x *JoinRequest) GetLast() *LogPosition {
+	if x != nil {
+		return x.Last
+	}
+	return nil
 }
 
 // Admission tells a replica that it is a member.
@@ -1002,7 +1011,7 @@ const file_internal_api_replicationpb_control_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x04 \x01(\v2\x1d.ordex.replication.MembershipR\n" +
 	"membership\x12B\n" +
-	"\facknowledged\x18\x05 \x01(\v2\x1e.ordex.replication.LogPositionR\facknowledged\"\xf2\x01\n" +
+	"\facknowledged\x18\x05 \x01(\v2\x1e.ordex.replication.LogPositionR\facknowledged\"\xa6\x02\n" +
 	"\vJoinRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x121\n" +
 	"\x06member\x18\x02 \x01(\v2\x19.ordex.replication.MemberR\x06member\x128\n" +
@@ -1012,7 +1021,8 @@ const file_internal_api_replicationpb_control_proto_rawDesc = "" +
 	"is_damaged\x18\n" +
 	" \x01(\bR\tisDamaged\x12\x1f\n" +
 	"\vkeeps_state\x18\v \x01(\bR\n" +
-	"keepsState\"\xe1\x01\n" +
+	"keepsState\x122\n" +
+	"\x04last\x18\f \x01(\v2\x1e.ordex.replication.LogPositionR\x04last\"\xe1\x01\n" +
 	"\tAdmission\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
@@ -1103,24 +1113,25 @@ var file_internal_api_replicationpb_control_proto_depIdxs = []int32{
 	1,  // 6: ordex.replication.MetaIdentity.acknowledged:type_name -> ordex.replication.LogPosition
 	2,  // 7: ordex.replication.JoinRequest.member:type_name -> ordex.replication.Member
 	1,  // 8: ordex.replication.JoinRequest.applied:type_name -> ordex.replication.LogPosition
-	3,  // 9: ordex.replication.Admission.membership:type_name -> ordex.replication.Membership
-	1,  // 10: ordex.replication.Admission.applied:type_name -> ordex.replication.LogPosition
-	1,  // 11: ordex.replication.SnapshotHeader.position:type_name -> ordex.replication.LogPosition
-	3,  // 12: ordex.replication.SnapshotHeader.membership:type_name -> ordex.replication.Membership
-	4,  // 13: ordex.replication.SnapshotHeader.committed_change:type_name -> ordex.replication.VoterChange
-	0,  // 14: ordex.replication.ControlRequest.action:type_name -> ordex.replication.ControlRequest.Action
-	1,  // 15: ordex.replication.ControlRequest.required:type_name -> ordex.replication.LogPosition
-	3,  // 16: ordex.replication.ControlRequest.membership:type_name -> ordex.replication.Membership
-	13, // 17: ordex.replication.ReplicaState.report:type_name -> ordex.replication.ReplicaReport
-	1,  // 18: ordex.replication.ReplicaState.last:type_name -> ordex.replication.LogPosition
-	5,  // 19: ordex.replication.ReplicaState.meta_record:type_name -> ordex.replication.MetaRecord
-	4,  // 20: ordex.replication.ReplicaState.last_change:type_name -> ordex.replication.VoterChange
-	12, // 21: ordex.replication.ReplicaState.members:type_name -> ordex.replication.Node
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	1,  // 9: ordex.replication.JoinRequest.last:type_name -> ordex.replication.LogPosition
+	3,  // 10: ordex.replication.Admission.membership:type_name -> ordex.replication.Membership
+	1,  // 11: ordex.replication.Admission.applied:type_name -> ordex.replication.LogPosition
+	1,  // 12: ordex.replication.SnapshotHeader.position:type_name -> ordex.replication.LogPosition
+	3,  // 13: ordex.replication.SnapshotHeader.membership:type_name -> ordex.replication.Membership
+	4,  // 14: ordex.replication.SnapshotHeader.committed_change:type_name -> ordex.replication.VoterChange
+	0,  // 15: ordex.replication.ControlRequest.action:type_name -> ordex.replication.ControlRequest.Action
+	1,  // 16: ordex.replication.ControlRequest.required:type_name -> ordex.replication.LogPosition
+	3,  // 17: ordex.replication.ControlRequest.membership:type_name -> ordex.replication.Membership
+	13, // 18: ordex.replication.ReplicaState.report:type_name -> ordex.replication.ReplicaReport
+	1,  // 19: ordex.replication.ReplicaState.last:type_name -> ordex.replication.LogPosition
+	5,  // 20: ordex.replication.ReplicaState.meta_record:type_name -> ordex.replication.MetaRecord
+	4,  // 21: ordex.replication.ReplicaState.last_change:type_name -> ordex.replication.VoterChange
+	12, // 22: ordex.replication.ReplicaState.members:type_name -> ordex.replication.Node
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_replicationpb_control_proto_init() }

@@ -94,6 +94,7 @@ func (m *Machine) capture() *snapshot {
 		PlacedRangeCount:   s.placedRangeCount,
 		LastFilledGroupId:  s.lastFilledGroupID,
 		Recovery:           s.cloneRecovery(),
+		HistoryLimit:       s.historyLimit,
 	}}
 	if s.keepsHistory() {
 		result.checkpoint.ChangeLog, result.checkpoint.History = proto.CloneOf(s.changeLog), s.history.encode()
@@ -152,7 +153,7 @@ func decodeCheckpoint(data []byte) (*state, error) {
 	s.view.Timestamp, s.view.GCWatermark = checkpoint.Timestamp, checkpoint.GcWatermark
 	s.clusterVersion = checkpoint.ClusterVersion
 	s.log = feed.NewLog(checkpoint.Timestamp)
-	s.lastFilledGroupID, s.replacedTables = checkpoint.LastFilledGroupId, checkpoint.ReplacedTables
+	s.lastFilledGroupID, s.replacedTables, s.historyLimit = checkpoint.LastFilledGroupId, checkpoint.ReplacedTables, checkpoint.HistoryLimit
 	maps.Copy(s.rangeFloors, checkpoint.RangeFloors)
 	s.serializableWrites = newSerializableWrites(checkpoint.SerializableWrites)
 	maps.Copy(s.lastWrites, checkpoint.LastWrites)

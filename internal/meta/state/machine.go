@@ -78,6 +78,8 @@ type state struct {
 	changeLog        *metapb.ChangeLog
 	history          history
 	recovery         *metapb.Recovery
+	// historyLimit is that of the last metapb.LimitHistoryCommand.
+	historyLimit uint64
 }
 
 func newState() *state {
@@ -162,6 +164,7 @@ var commands = map[transport.Method]command{
 	metapb.MethodMarkMetaBehind:  newCommand((*state).markMetaBehind),
 	metapb.MethodBeginRecovery:   newCommand((*state).beginRecovery),
 	metapb.MethodAdvanceRecovery: newCommand((*state).advanceRecovery),
+	metapb.MethodLimitHistory:    newCommand((*state).limitHistory),
 }
 
 // Apply implements replication.StateMachine. Results are encoded by metapb.EncodeReply.

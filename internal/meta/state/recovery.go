@@ -49,6 +49,18 @@ func (s *state) markMetaBehind(*metapb.Empty) (*metapb.Empty, error) {
 	return &metapb.Empty{}, nil
 }
 
+func (s *state) limitHistory(request *metapb.LimitHistoryCommand) (*metapb.Empty, error) {
+	s.historyLimit = request.Limit
+	return &metapb.Empty{}, nil
+}
+
+// GetHistoryLimit returns the timestamp at the election of the first leader that the stores have not confirmed since, or 0.
+func (m *Machine) GetHistoryLimit() uint64 {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.state.historyLimit
+}
+
 // beginRecovery closes groups and their tables, and ends everything that has read or written before.
 func (s *state) beginRecovery(request *metapb.BeginRecoveryCommand) (*metapb.Empty, error) {
 	if s.recovery.IsMetaBehind != (request.NewestTimestamp != 0) {
@@ -103,7 +115,7 @@ func (s *state) skipLostEntries(request *metapb.BeginRecoveryCommand) {
 		s.recovery.KnownTimestamp = s.view.Timestamp
 	}
 	s.view.Timestamp = max(s.view.Timestamp, request.NewestTimestamp) + LostTimestampCount
-	s.log = feed.NewLog(s.view.Timestamp)
+	s.log, s.historyLimit = feed.NewLog(s.view.Timestamp), 0
 	for _, name := range []string{metapb.GatewayIDCounter, metapb.CatalogIDCounter} {
 		s.counters[name] += LostVersionCount
 	}

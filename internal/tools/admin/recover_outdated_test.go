@@ -21,8 +21,8 @@ import (
 	"ordex.invalid/ordex.git/internal/tools/cluster"
 )
 
-func TestOldCopiesOfMetaDoNotOverwriteItsLatestDirectories(t *testing.T) {
-	f := newMetaLossFixture(t, 3, "--disable-balancer")
+// replaceFourMetaDirectories kills meta, and leaves four members on copies that lack the table "later". It returns their latest directories.
+func (f *fixture) replaceFourMetaDirectories() (latestPaths []string) {
 	members, copyPaths := f.cluster.Metas[:4], []string{}
 	for _, member := range members {
 		copyPaths = append(copyPaths, f.copyDirectory(member))
@@ -32,34 +32,63 @@ func TestOldCopiesOfMetaDoNotOverwriteItsLatestDirectories(t *testing.T) {
 	for range 50 {
 		f.executeWithRetries("UPDATE items SET owner = -1 WHERE id = 0")
 	}
-	require.NoError(t, f.Erase(t.Context(), nil))
+	require.NoError(f.t, f.Erase(f.t.Context(), nil))
 	timestamp := f.getStatus().Timestamp
 	f.waitForSavedLists(f.cluster.Stores, func(saved *storepb.DroppedGroups) bool { return saved.Timestamp >= timestamp })
 	for _, member := range f.cluster.Metas {
 		member.Kill()
 	}
-	var latestPaths []string
 	for index, member := range members {
 		latestPaths = append(latestPaths, f.replaceDirectory(member, copyPaths[index]))
 	}
-	f.start(members...)
+	return latestPaths
+}
+
+func (f *fixture) waitForOutdatedMembers(members []*cluster.Process) {
 	for _, member := range members {
-		require.Eventually(t, func() bool {
+		require.Eventually(f.t, func() bool {
 			output, _ := os.ReadFile(member.LogPath)
 			return strings.Contains(string(output), "old copies of their directories")
 		}, testTimeout, 100*time.Millisecond)
 	}
+}
 
-	f.start(f.cluster.Metas[4])
-	require.EventuallyWithT(t, func(collector *assert.CollectT) {
-		_, err := f.PlanRecovery(t.Context())
+// returnToLatestDirectories first checks that a recovery would continue from the fifth member.
+func (f *fixture) returnToLatestDirectories(latestPaths []string) {
+	require.EventuallyWithT(f.t, func(collector *assert.CollectT) {
+		_, err := f.PlanRecovery(f.t.Context())
 		require.ErrorContains(collector, err, "meta member "+f.cluster.Metas[4].Address+" has timestamp")
 	}, testTimeout, 100*time.Millisecond)
-	for index, member := range members {
+	for index, member := range f.cluster.Metas[:4] {
 		f.replaceDirectory(member, latestPaths[index])
 		f.start(member)
 	}
 	f.executeWithRetries("SELECT FROM later")
+}
+
+func TestOldCopiesOfMetaDoNotOverwriteItsLatestDirectories(t *testing.T) {
+	f := newMetaLossFixture(t, 3, "--disable-balancer")
+	latestPaths := f.replaceFourMetaDirectories()
+	f.start(f.cluster.Metas[:4]...)
+	f.waitForOutdatedMembers(f.cluster.Metas[:4])
+	f.start(f.cluster.Metas[4])
+	f.returnToLatestDirectories(latestPaths)
+}
+
+func TestOldCopiesOfMetaOverwriteNothingBeforeAStoreAnswers(t *testing.T) {
+	f := newMetaLossFixture(t, 3, "--disable-balancer")
+	latestPaths := f.replaceFourMetaDirectories()
+	for _, store := range f.cluster.Stores {
+		store.Kill()
+	}
+	f.start(f.cluster.Metas[:4]...)
+	f.waitUntilMetaAnswers()
+	f.start(f.cluster.Metas[4])
+	// The fifth member asks for admission every 200 ms.
+	f.waitUntil(func(status *admin.Status) bool { return status.LiveStoreCount == 0 })
+	f.start(f.cluster.Stores...)
+	f.waitForOutdatedMembers(f.cluster.Metas[:4])
+	f.returnToLatestDirectories(latestPaths)
 }
 
 func TestRecoveryNeedsAConfirmationForASingleReplicaAfterLostMoves(t *testing.T) {

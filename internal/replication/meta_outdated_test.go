@@ -1,0 +1,97 @@
+package replication_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/meta/placement"
+	"ordex.invalid/ordex.git/internal/replication"
+)
+
+func (c *cluster) getLastMetaPosition(member *machine) replication.Position {
+	coordinator := c.network.NewEndpoint(c.t.Context(), "admin").NewCoordinator()
+	responses := coordinator.Inspect(c.t.Context(), 0, replication.Position{}, []replication.Node{{ID: member.metaID, Address: member.address}})
+	require.Len(c.t, responses, 1)
+	return replication.Position{Term: responses[0].State.GetLast().GetTerm(), Index: responses[0].State.GetLast().GetIndex()}
+}
+
+// extendMetaLog commits entryCount entries that need no store and change nothing.
+func (c *cluster) extendMetaLog(entryCount int) {
+	first := c.listStores()[0]
+	store := placement.Store{ID: first.disk.storeID, Address: first.address, Zone: first.zone}
+	for range entryCount {
+		c.waitUntil(func() error {
+			if leader := findLeader(c.metas, 0); leader != nil {
+				return leader.directory.execute(c.t.Context(), metaCommand{Store: &store})
+			}
+			return errNoLeader
+		})
+	}
+}
+
+func TestUnconfirmedMetaLeaderOverwritesNoLatestLog(t *testing.T) {
+	for name, test := range map[string]struct {
+		latestIndex                 int
+		repeatsEpoch, promisesEpoch bool
+	}{
+		"joins a later epoch":    {latestIndex: 4},
+		"promises a later epoch": {latestIndex: 0, promisesEpoch: true},
+		"has the same epoch":     {latestIndex: 2, repeatsEpoch: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, func(t *testing.T, c *cluster) {
+				latest, otherDisks := c.metas[test.latestIndex], map[*machine]*disk{}
+				for _, member := range c.metas {
+					if member != latest {
+						otherDisks[member] = member.disk.copyAfterPowerLoss(c.random)
+					}
+				}
+				swapDisks := func() {
+					c.crash(c.listMachines()...)
+					for member, other := range otherDisks {
+						member.disk, otherDisks[member] = other, member.disk
+					}
+					for member := range otherDisks {
+						c.start(member)
+					}
+				}
+				if test.repeatsEpoch {
+					c.crash(c.metas...)
+					c.start(c.metas...)
+				}
+				c.writeValues(1, 3)
+				time.Sleep(2 * time.Second)
+				expected := c.getLastMetaPosition(latest)
+				c.isMetaUnconfirmed.Store(true)
+				swapDisks()
+				c.extendMetaLog(30)
+				if test.promisesEpoch {
+					c.crash(c.metas...)
+				}
+				c.start(c.metas...)
+				time.Sleep(10 * time.Second)
+				c.extendMetaLog(1)
+				assert.Equal(t, expected, c.getLastMetaPosition(latest))
+
+				swapDisks()
+				c.isMetaUnconfirmed.Store(false)
+				c.start(c.listMachines()...)
+			})
+		})
+	}
+}
+
+func TestUnconfirmedMetaLeaderAdmitsALaggingMember(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		c.isMetaUnconfirmed.Store(true)
+		c.crash(c.metas...)
+		c.start(c.metas[:4]...)
+		c.extendMetaLog(3)
+		c.start(c.metas[4])
+		time.Sleep(5 * time.Second)
+		assert.Equal(t, c.getLastMetaPosition(c.findLeaderMachine(0)), c.getLastMetaPosition(c.metas[4]))
+	})
+}
