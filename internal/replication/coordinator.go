@@ -136,17 +136,20 @@ func (c *Coordinator) Form(ctx context.Context, groupID, epoch uint32, recordVer
 	if !slices.Contains(voters, source.Node) {
 		voters = append(slices.Clip(voters), source.Node)
 	}
-	return c.formFrom(ctx, source, &replicationpb.ControlRequest{GroupId: groupID, Membership: &replicationpb.Membership{Epoch: epoch, RecordVersion: recordVersion}}, voters, promised)
+	return c.formFrom(ctx, source, &replicationpb.ControlRequest{GroupId: groupID, Membership: &replicationpb.Membership{Epoch: epoch, RecordVersion: recordVersion}}, voters, nil, promised)
 }
 
 // formFrom adds voters to the membership of request, and starts its epoch from source.
-func (c *Coordinator) formFrom(ctx context.Context, source Response, request *replicationpb.ControlRequest, voters []Node, promised []Response) error {
+func (c *Coordinator) formFrom(
+	ctx context.Context, source Response, request *replicationpb.ControlRequest, voters []Node,
+	lastVoters []*replicationpb.Member, promised []Response,
+) error {
 	promisedVoterCount := 0
 	for _, node := range voters {
-		// An absent node gets an ID that no process has, so the quorum keeps its size.
-		voter := &replicationpb.Member{ReplicaId: newReplicaID(), Node: node.encode()}
+		// An absent node gets a voter too, so the quorum keeps its size.
+		voter := newAbsentVoter(node, lastVoters)
 		if i := slices.IndexFunc(promised, func(response Response) bool { return response.Node == node }); i >= 0 {
-			voter.ReplicaId = promised[i].State.GetReport().GetReplicaId()
+			voter = &replicationpb.Member{ReplicaId: promised[i].State.GetReport().GetReplicaId(), Node: node.encode()}
 			promisedVoterCount++
 		}
 		request.Membership.Members = append(request.Membership.Members, voter)

@@ -86,8 +86,11 @@ func (m *member) getMinEpoch() uint32 {
 }
 
 // restart abandons the Raft identity, and keeps the log and the state (I10).
-func (m *member) restart() {
-	m.replicaID, m.replyLinks = newReplicaID(), map[uint64]link{}
+func (m *member) restart() { m.restartWithID(newReplicaID()) }
+
+// restartWithID leaves the epoch. replicaID must be new, or have done nothing in any epoch that the replica may join.
+func (m *member) restartWithID(replicaID uint64) {
+	m.replicaID, m.replyLinks = replicaID, map[uint64]link{}
 	m.configuration = &configuration{}
 	m.node = nil
 	m.term, m.vote = 0, raft.None
@@ -124,6 +127,7 @@ func (m *member) startRaft(membership *replicationpb.Membership) {
 		m.term, m.vote = floor, raft.None
 	}
 	m.configuration = m.host.newConfiguration(membership, m.replicaID, m.configuration)
+	m.recordLastVoters()
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: m.replicaID,
 		Storage: &raftStorage{
@@ -208,6 +212,9 @@ func (m *member) receiveMessage(source link, message *raftpb.Message) {
 	}
 	messageType, from := message.GetType(), message.GetFrom()
 	isVoteRequest := messageType == raftpb.MsgVote || messageType == raftpb.MsgPreVote
+	if isVoteRequest {
+		m.promiseMissedEpoch(message.GetTerm())
+	}
 	if !m.acceptsTerm(message.GetTerm(), isVoteRequest) {
 		if messageType == raftpb.MsgApp {
 			m.sendJoin(source)

@@ -103,7 +103,33 @@ func TestThreeMetaVotersCommitOnlyOnAllThatAnswer(t *testing.T) {
 }
 
 // TestRandomMetaFaults keeps most members of meta down or cut off, so that many of its leaders depend on a resumed identity.
-func TestRandomMetaFaults(t *testing.T) {
+func TestRandomMetaFaults(t *testing.T) { runRandomMetaFaults(t, (*episode).injectMetaFault) }
+
+// TestRandomMissedEpochs adds epochs that form while a member is killed or cut off.
+func TestRandomMissedEpochs(t *testing.T) {
+	runRandomMetaFaults(t, func(e *episode) {
+		if e.random.IntN(2) == 0 {
+			e.injectMetaFault()
+			return
+		}
+		e.heal()
+		absent := e.metas[e.random.IntN(len(e.metas))]
+		others := slices.DeleteFunc(slices.Clone(e.metas), func(member *machine) bool { return member == absent })
+		if e.random.IntN(2) == 0 {
+			e.kill(absent)
+		} else {
+			e.isolate(absent, true, true)
+		}
+		e.crash(others...)
+		e.start(others...)
+		time.Sleep(time.Duration(e.random.Int64N(int64(2 * time.Second))))
+		e.kill(others[e.random.IntN(3):][:2]...)
+		e.network.Heal()
+		e.start(absent)
+	})
+}
+
+func runRandomMetaFaults(t *testing.T, injectFault func(*episode)) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -112,7 +138,7 @@ func TestRandomMetaFaults(t *testing.T) {
 				c.startClients(seed)
 				episode := newEpisode(c)
 				for range 16 {
-					episode.injectMetaFault()
+					injectFault(episode)
 					time.Sleep(time.Duration(c.random.ExpFloat64() * float64(1500*time.Millisecond)))
 				}
 				episode.heal()
@@ -248,5 +274,62 @@ func TestMetaResumesAfterAllMembersAreKilledWhileItsVotersGrow(t *testing.T) {
 			c.start(c.metas...)
 			time.Sleep(3 * time.Second)
 		}
+	})
+}
+
+func TestMetaResumesWithAMemberThatMissedEpochs(t *testing.T) {
+	for name, test := range map[string]struct {
+		epochCount, firstKilledIndex int
+		shrinksVoters                bool
+	}{
+		"leader is killed":   {epochCount: 1},
+		"leader survives":    {epochCount: 1, firstKilledIndex: 1},
+		"two epochs":         {epochCount: 2},
+		"member was removed": {epochCount: 1, shrinksVoters: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, func(_ *testing.T, c *cluster) {
+				absent, others := c.metas[4], c.metas[:4]
+				c.kill(absent)
+				if test.shrinksVoters {
+					c.crash(others[3])
+					time.Sleep(6 * time.Second)
+				}
+				for range test.epochCount {
+					c.crash(others...)
+					c.start(others...)
+					c.writeValues(1, 3)
+					time.Sleep(3 * time.Second)
+				}
+				running := slices.DeleteFunc(c.listMetasLeaderFirst(), func(member *machine) bool { return member == absent })
+				c.kill(running[test.firstKilledIndex:][:2]...)
+				time.Sleep(time.Second)
+				c.start(absent)
+				c.writeValues(1, 1)
+				c.start(c.metas...)
+			})
+		})
+	}
+}
+
+// The member has voted and acknowledged in the later epoch, which its old disk does not show.
+func TestMetaDoesNotResumeWithAMemberThatWasRolledBackBeforeAnEpoch(t *testing.T) {
+	runScenario(t, 3, func(_ *testing.T, c *cluster) {
+		member := c.metas[4]
+		c.kill(member)
+		backup := member.disk.copyAfterPowerLoss(c.random)
+		c.crash(c.metas[:4]...)
+		c.start(c.metas[:4]...)
+		c.writeValues(1, 1)
+		c.isolate(c.metas[0], true, true)
+		c.isolate(c.metas[1], true, true)
+		c.start(member)
+		c.writeValues(1, 1)
+		c.kill(c.metas[2:]...)
+		c.network.Heal()
+		member.disk = backup
+		c.start(member)
+		c.requireMetaNeeds(c.metas[2:4]...)
+		c.start(c.metas...)
 	})
 }

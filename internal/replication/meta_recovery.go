@@ -151,7 +151,11 @@ func (r *metaRecovery) formEpoch(ctx context.Context, epoch uint32, members []No
 	}
 	voters := slices.DeleteFunc(members, func(node Node) bool { return node != source.Node && !slices.Contains(voterIDs, node.ID) })
 	r.replica.logger.Info("forming meta's group", "epoch", epoch, "member_count", len(promisedNodes), "voter_count", len(voters))
-	return r.coordinator.formFrom(ctx, source, &replicationpb.ControlRequest{GroupId: metaGroupID, Membership: membership}, voters, promised.responses)
+	lastVoters := source.State.GetMetaRecord().GetLastVoters()
+	membership.RemovedVoters = slices.DeleteFunc(slices.Clone(lastVoters), func(voter *replicationpb.Member) bool {
+		return slices.ContainsFunc(voters, func(node Node) bool { return node.ID == voter.GetNode().GetId() })
+	})
+	return r.coordinator.formFrom(ctx, source, &replicationpb.ControlRequest{GroupId: metaGroupID, Membership: membership}, voters, lastVoters, promised.responses)
 }
 
 // chooseClusterID returns the responders' cluster ID, or a new one if none has any. Only a member with an

@@ -48,7 +48,7 @@ func (c *Coordinator) ForceMetaEpoch(ctx context.Context, survey MetaSurvey, com
 	}
 	source, _ := ChooseSource(promised)
 	membership := &replicationpb.Membership{Epoch: epoch, ClusterId: source.State.GetMetaRecord().GetClusterId(), PreviousVoterNodeIds: survey.getVoters(nil)}
-	return c.formFrom(ctx, source, &replicationpb.ControlRequest{GroupId: metaGroupID, Membership: membership, Command: command}, survey.members, promised)
+	return c.formFrom(ctx, source, &replicationpb.ControlRequest{GroupId: metaGroupID, Membership: membership, Command: command}, survey.members, nil, promised)
 }
 
 // findTimeline returns the newest timeline of which a responder has an entry.

@@ -1,10 +1,12 @@
 package replication
 
 import (
+	"maps"
 	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
 )
@@ -37,6 +39,48 @@ func listRemovedVoters(previous, next *replicationpb.Membership) []*replicationp
 	})
 }
 
+// recordLastVoters keeps the Raft IDs of the configuration beyond a power loss, for the members that miss the next epoch.
+func (m *member) recordLastVoters() {
+	membership := m.configuration.membership
+	if m.groupID != metaGroupID || membership == nil {
+		return
+	}
+	voters := map[uint32]*replicationpb.Member{}
+	for _, entry := range slices.Concat(m.metaRecord.GetLastVoters(), membership.GetRemovedVoters(), membership.GetMembers()) {
+		if !entry.GetIsLearner() {
+			voters[entry.GetNode().GetId()] = entry
+		}
+	}
+	record := &replicationpb.MetaRecord{ClusterId: m.metaRecord.GetClusterId(), CommittedChange: m.metaRecord.GetCommittedChange()}
+	for _, nodeID := range slices.Sorted(maps.Keys(voters)) {
+		record.LastVoters = append(record.LastVoters, voters[nodeID])
+	}
+	if !proto.Equal(record, m.metaRecord) {
+		m.saveMetaRecord(record)
+	}
+}
+
+// newAbsentVoter returns a voter for a node that does not answer. It has the node's ID in lastVoters, which only the process that
+// had it can resume. Otherwise its ID belongs to no process, and is replaced when the node returns.
+func newAbsentVoter(node Node, lastVoters []*replicationpb.Member) *replicationpb.Member {
+	if i := slices.IndexFunc(lastVoters, func(voter *replicationpb.Member) bool { return decodeNode(voter.GetNode()) == node }); i >= 0 {
+		return lastVoters[i]
+	}
+	return &replicationpb.Member{ReplicaId: newReplicaID(), Node: node.encode()}
+}
+
+// promiseMissedEpoch lets a member vote in a later epoch that has kept its Raft ID while it was absent. That ID has done nothing
+// there, so the member is like any voter that has promised the epoch and then received no message.
+func (m *member) promiseMissedEpoch(term uint64) {
+	if m.groupID == metaGroupID && !m.isRestoring && getEpoch(term) > m.getMinEpoch() {
+		m.log.PromiseEpoch(getEpoch(term))
+		if err := m.host.syncLogs(); err != nil {
+			panic(storageFailure{err})
+		}
+		m.restartWithID(m.replicaID)
+	}
+}
+
 // findAbsentMetaVoter returns the next voter that meta's leader removes, or nil.
 func (m *member) findAbsentMetaVoter() *replicationpb.Member {
 	membership := m.configuration.membership
@@ -61,8 +105,7 @@ func (m *member) findAbsentMetaVoter() *replicationpb.Member {
 }
 
 // findMissingMetaVoter returns a placeholder for the only member that is not a voter, or nil. Four voters would all be
-// needed for a recovery, but five need any four. It has the ID of the member's last voter, which votes again if the member
-// resumes it. Otherwise its ID belongs to no process, and is replaced when the member returns.
+// needed for a recovery, but five need any four.
 func (m *member) findMissingMetaVoter() *replicationpb.Member {
 	assigned, peers := m.assignment.Load().GetVoters(), m.configuration.peers
 	if m.groupID != metaGroupID || len(peers)+1 <= minMetaVoterCount || len(listVoterNodeIDs(m.configuration.membership)) != len(assigned)-1 ||
@@ -74,7 +117,7 @@ func (m *member) findMissingMetaVoter() *replicationpb.Member {
 	}
 	for _, node := range assigned {
 		if !slices.Contains(listVoterNodeIDs(m.configuration.membership), node.GetId()) {
-			return &replicationpb.Member{ReplicaId: newReplicaID(), Node: node}
+			return newAbsentVoter(decodeNode(node), m.metaRecord.GetLastVoters())
 		}
 	}
 	return nil
@@ -103,7 +146,7 @@ func (m *member) recordCommittedChange(change *replicationpb.VoterChange) {
 	if !isOlderChange(m.metaRecord.GetCommittedChange(), change) {
 		return
 	}
-	m.saveMetaRecord(&replicationpb.MetaRecord{ClusterId: m.metaRecord.GetClusterId(), CommittedChange: change})
+	m.saveMetaRecord(&replicationpb.MetaRecord{ClusterId: m.metaRecord.GetClusterId(), CommittedChange: change, LastVoters: m.metaRecord.GetLastVoters()})
 	if err := m.host.syncLogs(); err != nil {
 		panic(storageFailure{err})
 	}

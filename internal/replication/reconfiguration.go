@@ -188,6 +188,7 @@ func (m *member) applyConfigurationChange(entry *raftpb.Entry) {
 	}
 	m.node.ApplyConfChange(change)
 	m.configuration = m.host.newConfiguration(membership, m.replicaID, m.configuration)
+	m.recordLastVoters()
 	if m.leading != nil {
 		m.leading.isChanging = false
 		m.leading.needsReconciliation = true

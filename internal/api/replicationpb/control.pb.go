@@ -206,7 +206,7 @@ type Membership struct {
 	ClusterId uint64 `protobuf:"varint,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Set in a logged change of meta's group: the nodes that had a voter before it.
 	PreviousVoterNodeIds []uint32 `protobuf:"varint,6,rep,packed,name=previous_voter_node_ids,json=previousVoterNodeIds,proto3" json:"previous_voter_node_ids,omitempty"`
-	// In meta's group, the last voter of each node that has had one in this epoch, and has none. Release 0.4 drops the list.
+	// In meta's group, the last voter of each node that has none. Release 0.4 drops the list.
 	RemovedVoters []*Member `protobuf:"bytes,7,rep,name=removed_voters,json=removedVoters,proto3" json:"removed_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -367,8 +367,10 @@ type MetaRecord struct {
 	ClusterId uint64                 `protobuf:"varint,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The last change that the member knows to be committed.
 	CommittedChange *VoterChange `protobuf:"bytes,2,opt,name=committed_change,json=committedChange,proto3" json:"committed_change,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The last voter that the member knows of on each node, in any epoch. Release 0.4 omits it.
+	LastVoters    []*Member `protobuf:"bytes,3,rep,name=last_voters,json=lastVoters,proto3" json:"last_voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MetaRecord) Reset() {
@@ -411,6 +413,13 @@ func (x *MetaRecord) GetClusterId() uint64 {
 func (x *MetaRecord) GetCommittedChange() *VoterChange {
 	if x != nil {
 		return x.CommittedChange
+	}
+	return nil
+}
+
+func (x *MetaRecord) GetLastVoters() []*Member {
+	if x != nil {
+		return x.LastVoters
 	}
 	return nil
 }
@@ -997,12 +1006,14 @@ const file_internal_api_replicationpb_control_proto_rawDesc = "" +
 	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\x12*\n" +
 	"\x11previous_node_ids\x18\x03 \x03(\rR\x0fpreviousNodeIds\x12\x1f\n" +
 	"\vreplica_ids\x18\x04 \x03(\x04R\n" +
-	"replicaIds\"v\n" +
+	"replicaIds\"\xb2\x01\n" +
 	"\n" +
 	"MetaRecord\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12I\n" +
-	"\x10committed_change\x18\x02 \x01(\v2\x1e.ordex.replication.VoterChangeR\x0fcommittedChange\"\xd8\x01\n" +
+	"\x10committed_change\x18\x02 \x01(\v2\x1e.ordex.replication.VoterChangeR\x0fcommittedChange\x12:\n" +
+	"\vlast_voters\x18\x03 \x03(\v2\x19.ordex.replication.MemberR\n" +
+	"lastVoters\"\xd8\x01\n" +
 	"\fMetaIdentity\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x12\n" +
@@ -1109,29 +1120,30 @@ var file_internal_api_replicationpb_control_proto_depIdxs = []int32{
 	2,  // 2: ordex.replication.Membership.removed_voters:type_name -> ordex.replication.Member
 	1,  // 3: ordex.replication.VoterChange.position:type_name -> ordex.replication.LogPosition
 	4,  // 4: ordex.replication.MetaRecord.committed_change:type_name -> ordex.replication.VoterChange
-	3,  // 5: ordex.replication.MetaIdentity.membership:type_name -> ordex.replication.Membership
-	1,  // 6: ordex.replication.MetaIdentity.acknowledged:type_name -> ordex.replication.LogPosition
-	2,  // 7: ordex.replication.JoinRequest.member:type_name -> ordex.replication.Member
-	1,  // 8: ordex.replication.JoinRequest.applied:type_name -> ordex.replication.LogPosition
-	1,  // 9: ordex.replication.JoinRequest.last:type_name -> ordex.replication.LogPosition
-	3,  // 10: ordex.replication.Admission.membership:type_name -> ordex.replication.Membership
-	1,  // 11: ordex.replication.Admission.applied:type_name -> ordex.replication.LogPosition
-	1,  // 12: ordex.replication.SnapshotHeader.position:type_name -> ordex.replication.LogPosition
-	3,  // 13: ordex.replication.SnapshotHeader.membership:type_name -> ordex.replication.Membership
-	4,  // 14: ordex.replication.SnapshotHeader.committed_change:type_name -> ordex.replication.VoterChange
-	0,  // 15: ordex.replication.ControlRequest.action:type_name -> ordex.replication.ControlRequest.Action
-	1,  // 16: ordex.replication.ControlRequest.required:type_name -> ordex.replication.LogPosition
-	3,  // 17: ordex.replication.ControlRequest.membership:type_name -> ordex.replication.Membership
-	13, // 18: ordex.replication.ReplicaState.report:type_name -> ordex.replication.ReplicaReport
-	1,  // 19: ordex.replication.ReplicaState.last:type_name -> ordex.replication.LogPosition
-	5,  // 20: ordex.replication.ReplicaState.meta_record:type_name -> ordex.replication.MetaRecord
-	4,  // 21: ordex.replication.ReplicaState.last_change:type_name -> ordex.replication.VoterChange
-	12, // 22: ordex.replication.ReplicaState.members:type_name -> ordex.replication.Node
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	2,  // 5: ordex.replication.MetaRecord.last_voters:type_name -> ordex.replication.Member
+	3,  // 6: ordex.replication.MetaIdentity.membership:type_name -> ordex.replication.Membership
+	1,  // 7: ordex.replication.MetaIdentity.acknowledged:type_name -> ordex.replication.LogPosition
+	2,  // 8: ordex.replication.JoinRequest.member:type_name -> ordex.replication.Member
+	1,  // 9: ordex.replication.JoinRequest.applied:type_name -> ordex.replication.LogPosition
+	1,  // 10: ordex.replication.JoinRequest.last:type_name -> ordex.replication.LogPosition
+	3,  // 11: ordex.replication.Admission.membership:type_name -> ordex.replication.Membership
+	1,  // 12: ordex.replication.Admission.applied:type_name -> ordex.replication.LogPosition
+	1,  // 13: ordex.replication.SnapshotHeader.position:type_name -> ordex.replication.LogPosition
+	3,  // 14: ordex.replication.SnapshotHeader.membership:type_name -> ordex.replication.Membership
+	4,  // 15: ordex.replication.SnapshotHeader.committed_change:type_name -> ordex.replication.VoterChange
+	0,  // 16: ordex.replication.ControlRequest.action:type_name -> ordex.replication.ControlRequest.Action
+	1,  // 17: ordex.replication.ControlRequest.required:type_name -> ordex.replication.LogPosition
+	3,  // 18: ordex.replication.ControlRequest.membership:type_name -> ordex.replication.Membership
+	13, // 19: ordex.replication.ReplicaState.report:type_name -> ordex.replication.ReplicaReport
+	1,  // 20: ordex.replication.ReplicaState.last:type_name -> ordex.replication.LogPosition
+	5,  // 21: ordex.replication.ReplicaState.meta_record:type_name -> ordex.replication.MetaRecord
+	4,  // 22: ordex.replication.ReplicaState.last_change:type_name -> ordex.replication.VoterChange
+	12, // 23: ordex.replication.ReplicaState.members:type_name -> ordex.replication.Node
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_replicationpb_control_proto_init() }
