@@ -92,21 +92,30 @@ func (l *leader) getClusterStatus(ctx context.Context, _ *metapb.Empty) (*metapb
 	return status, nil
 }
 
-func (l *leader) listMembers() (statuses []*metapb.MemberStatus) {
+func (l *leader) listMembers() []*metapb.MemberStatus {
 	_, members := l.replica.AppendMembers(nil)
+	return describeMembers(members, l.config.MetaAddresses)
+}
+
+// describeMembers takes the result of AppendMembers. A follower is one whose presence lets another member fail.
+func describeMembers(members []replication.Member, addresses []string) (statuses []*metapb.MemberStatus) {
 	for i, member := range members {
+		// Until the earlier incarnation is removed, a quorum needs one more voter.
+		isReplacing := slices.ContainsFunc(members, func(other replication.Member) bool {
+			return other.Node.ID == member.Node.ID && other.ReplicaID != member.ReplicaID
+		})
 		state := "follower"
 		switch {
 		case i == 0:
 			state = "leader"
 		case !member.IsResponsive:
 			state = "silent"
-		case !member.IsVoter:
+		case !member.IsVoter || !member.HasLog || isReplacing:
 			state = "joining"
 		}
 		statuses = append(statuses, &metapb.MemberStatus{Address: member.Node.Address, State: state})
 	}
-	for i, address := range l.config.MetaAddresses {
+	for i, address := range addresses {
 		if !slices.ContainsFunc(members, func(member replication.Member) bool { return int(member.Node.ID) == i+1 }) {
 			statuses = append(statuses, &metapb.MemberStatus{Address: address, State: "silent"})
 		}
