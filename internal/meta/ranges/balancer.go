@@ -90,25 +90,34 @@ func (b *Balancer) Run(ctx context.Context) {
 	}
 }
 
-// followView aligns the statistics with the indexes in the catalog, and returns them. The sizes of a new
-// index are unknown, since a job may have filled it.
-func (b *Balancer) followView(view *feed.View, now time.Time) []*indexStatistics {
-	var indexes []*indexStatistics
+// followView aligns the statistics with the indexes in the catalog, and with the dropped ones that a draining group has, and
+// returns both. The sizes of a new index are unknown, since a job may have filled it.
+func (b *Balancer) followView(view *feed.View, now time.Time) (indexes, dropped []*indexStatistics) {
 	current := map[uint32]*indexStatistics{}
+	followIndex := func(indexID uint32, isNamed bool) *indexStatistics {
+		x := b.indexes[indexID]
+		// An index gets its name when its backfill is published.
+		if x == nil || !x.isNamed && isNamed {
+			x = newIndexStatistics(indexID, view.Ranges.GetIndex(indexID), false)
+			x.isNamed = isNamed
+		}
+		x.realign(view.Ranges.GetIndex(indexID), now.Add(mergeDelay))
+		current[indexID] = x
+		return x
+	}
 	for _, table := range view.Catalog.Tables {
 		for _, index := range table.Indexes {
-			x := b.indexes[index.Id]
-			// An index gets its name when its backfill is published.
-			if x == nil || !x.isNamed && index.Name != "" {
-				x = newIndexStatistics(index.Id, view.Ranges.GetIndex(index.Id), false)
-				x.isNamed = index.Name != ""
-			}
-			x.realign(view.Ranges.GetIndex(index.Id), now.Add(mergeDelay))
-			indexes, current[index.Id] = append(indexes, x), x
+			indexes = append(indexes, followIndex(index.Id, index.Name != ""))
+		}
+	}
+	for _, indexID := range b.cluster.Machine.ListDroppedIndexesToDrain() {
+		// The list can be newer than view.
+		if current[indexID] == nil && view.Ranges.GetIndex(indexID) != nil {
+			dropped = append(dropped, followIndex(indexID, false))
 		}
 	}
 	b.indexes = current
-	return indexes
+	return indexes, dropped
 }
 
 // followMoves marks the ranges that transfers move, and notes the moves that have failed since the last round.
@@ -154,20 +163,21 @@ func (b *Balancer) runRound(ctx context.Context, now time.Time, elapsed time.Dur
 	// An operator's command has a layout of its own in mind.
 	isOperatorMoving := slices.ContainsFunc(transfers, func(record *metapb.MoveRecord) bool { return !record.Automatic })
 	view := b.cluster.Machine.GetView()
-	indexes := b.followView(&view, now)
+	indexes, dropped := b.followView(&view, now)
+	followed := slices.Concat(indexes, dropped)
 	b.followMoves(transfers, now)
 	healthyIDs := b.listHealthyGroups(view.Topology)
 	healthyCount := len(healthyIDs)
 	b.applySamples()
-	b.surveyGroups(ctx, now, view.Topology, indexes)
-	for _, x := range indexes {
+	b.surveyGroups(ctx, now, view.Topology, followed)
+	for _, x := range followed {
 		x.endRound(elapsed)
 	}
 	b.publishRangeCounts(indexes)
-	utilizations, totals := b.updateStoreLoads(view.Topology, elapsed), sumGroupTotals(indexes, len(view.Topology.Groups))
+	utilizations, totals := b.updateStoreLoads(view.Topology, elapsed), sumGroupTotals(followed, len(view.Topology.Groups))
 	isDraining := b.trackDrains(now, view.Topology, totals)
 	defer func() { b.updateProgress(uint64(b.estimateRemainingBytes(view.Topology, totals)), elapsed) }()
-	p := newPlan(b.config, now, b.random, view.Topology, healthyIDs, indexes)
+	p := newPlan(b.config, now, b.random, view.Topology, healthyIDs, followed)
 	if len(p.groupIDs) == 0 || b.config.Disabled {
 		return nil
 	}
@@ -177,7 +187,7 @@ func (b *Balancer) runRound(ctx context.Context, now time.Time, elapsed time.Dur
 	}
 	p.setUtilizations(utilizations)
 	p.setFreeSpace(func(groupID uint32) float64 { return b.getFreeDiskShare(view.Topology.GetGroup(groupID)) })
-	p.setSpareBytes(b.cluster.GetDiskUsage, indexes)
+	p.setSpareBytes(b.cluster.GetDiskUsage, followed)
 	b.random.Shuffle(len(indexes), func(i, j int) { indexes[i], indexes[j] = indexes[j], indexes[i] })
 	if b.wasPausedSince(now.Add(-elapsed)) {
 		p.planDuringPause(indexes, len(transfers) > 0)
@@ -198,6 +208,9 @@ func (b *Balancer) runRound(ctx context.Context, now time.Time, elapsed time.Dur
 		b.scrubBudget = p.scrub(x, b.scrubBudget)
 	}
 	if !isOperatorMoving {
+		for _, x := range dropped {
+			p.evacuateRanges(x, p.isDraining)
+		}
 		p.balanceLoad(indexes, b.hotSince)
 	}
 	b.settledGroupCount.Store(0)

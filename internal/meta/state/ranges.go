@@ -63,11 +63,13 @@ func (m *Machine) GetLastFilledGroupID() uint32 {
 	return m.state.lastFilledGroupID
 }
 
-// isOwner reports whether span is a valid span within one live index that no job is building, all of which groupID owns.
+// isOwner reports whether span is a valid span within one index that no job is building, all of which groupID owns. The index
+// must be live, or else keep the group from being drained.
 func (s *state) isOwner(groupID uint32, span *storepb.Span) bool {
 	var end []byte
 	for part := range s.view.Ranges.Clip(span.Start, span.End) {
-		if _, dropped := s.droppedIndexes[encoding.GetIndexID(part.Start)]; dropped || part.GroupID != groupID {
+		indexID := encoding.GetIndexID(part.Start)
+		if _, dropped := s.droppedIndexes[indexID]; part.GroupID != groupID || dropped && !s.blocksDraining(indexID, groupID) {
 			return false
 		}
 		end = part.End

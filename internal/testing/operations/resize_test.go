@@ -43,11 +43,18 @@ func TestShrinkingRemovesGroupsWhileHistoryIsRetained(t *testing.T) {
 	c.Client = sqltest.Connect(t, c.DSNs[0])
 	c.waitForStatus(isBalanced)
 	c.createTable("first")
+	// The history retains a dropped table, and the indexes of failed jobs.
+	c.createTable("dropped")
 	readTime := c.MustRun("SELECT clock_timestamp()")
 	c.MustRun("UPDATE first SET body = 'changed'")
+	for range 6 {
+		require.Contains(t, c.DescribeOutcome("CREATE UNIQUE INDEX ON first (body)"), "23505")
+	}
+	c.MustRun("DROP TABLE dropped")
 
 	require.NoError(t, c.admin.Decommission(t.Context(), []uint32{4, 5, 6}, nil))
 	c.waitForStatus(func(status *admin.Status) bool { return status.GroupCount == 3 })
 	c.MustRun("SET ordex.read_time = '" + readTime + "'")
 	c.Expect("SELECT count(*), max(body) FROM first", "300|body")
+	c.Expect("SELECT count(*), max(body) FROM dropped", "300|body")
 }
