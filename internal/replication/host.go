@@ -266,7 +266,7 @@ func (h *Host) Drain(ctx context.Context) {
 		hasSuccessor := false
 		err := h.runInLoop(ctx, func() error {
 			for _, replica := range h.getReplicas() {
-				hasSuccessor = replica.member.resignToAnyVoter() || replica.member.awaitsSuccessor() || hasSuccessor
+				hasSuccessor = replica.member.resignForDrain() || hasSuccessor
 			}
 			return nil
 		})

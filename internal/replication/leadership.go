@@ -31,7 +31,8 @@ type leadership struct {
 	// voterProgress is empty in a store group.
 	voterProgress map[uint64]voterProgress
 	// successorID is the target of a transfer that Raft has not yet seen.
-	successorID uint64
+	successorID       uint64
+	hasSentTimeoutNow bool
 
 	// joiners holds the latest request of each node that waits for admission.
 	joiners map[uint32]joiner
@@ -127,6 +128,10 @@ func (m *member) handleLeaderTick() {
 	}
 	m.node.Tick()
 	m.markDirty()
+	if m.hasAbandonedTransfer() {
+		m.stepDown()
+		return
+	}
 	if !m.isRouted(m.host.self.ID) {
 		m.resign(m.canServe)
 	}
@@ -212,6 +217,12 @@ func (m *member) stepTransfer() {
 	}
 }
 
+// hasAbandonedTransfer reports whether Raft has given up a prepared transfer after it told the successor to campaign. That one
+// would depose the leader at any later time, without a preparation, unless the term ends now.
+func (m *member) hasAbandonedTransfer() bool {
+	return m.leading.hasSentTimeoutNow && m.host.prepareTransfer != nil && !m.host.isDraining.Load() && m.node.BasicStatus().LeadTransferee == raft.None
+}
+
 func (m *member) transferToPreferredLeader() {
 	voters := m.assignment.Load().GetVoters()
 	if m.groupID == metaGroupID || len(voters) == 0 || voters[0].GetId() == m.host.self.ID {
@@ -237,9 +248,16 @@ func (m *member) transferToPreferredLeader() {
 
 func (m *member) resignToAnyVoter() bool { return m.resign(m.canServe) || m.resign(m.canSucceed) }
 
-// awaitsSuccessor reports whether the replica leads a voter that may soon catch up or answer a heartbeat.
-func (m *member) awaitsSuccessor() bool {
-	return m.leading != nil && slices.ContainsFunc(m.configuration.peers, func(follower *peer) bool {
+// resignForDrain reports whether the replica leads a voter that can succeed it, or may soon catch up or answer a heartbeat.
+func (m *member) resignForDrain() bool {
+	if m.leading == nil {
+		return false
+	}
+	// The process exits even if no transfer begins, and the next leader needs the same preparation.
+	if !m.resignToAnyVoter() && m.host.prepareTransfer != nil {
+		m.host.prepareTransfer(m.Replica, func() {})
+	}
+	return slices.ContainsFunc(m.configuration.peers, func(follower *peer) bool {
 		return !follower.isLearner && m.host.isReachable(follower)
 	})
 }

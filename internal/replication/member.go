@@ -374,6 +374,9 @@ func (m *member) sendMessage(message *raftpb.Message) {
 	case raftpb.MsgAppResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 		destination = m.replyLinks[message.GetTo()]
 	default:
+		if message.GetType() == raftpb.MsgTimeoutNow && m.leading != nil {
+			m.leading.hasSentTimeoutNow = true
+		}
 		isEmptyAppend := message.GetType() == raftpb.MsgApp && len(message.GetEntries()) == 0
 		isWithheld := recipient != nil && message.GetType() == raftpb.MsgApp && m.withholdsEntries(recipient)
 		if recipient != nil && !isWithheld && m.replaysLongLog(message) {

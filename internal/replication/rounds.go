@@ -106,7 +106,8 @@ func (h *Host) markDueRounds() {
 
 func (m *member) shouldHoldProposals() bool {
 	isDue := m.nextRound.isDue && !m.host.spacing.isDelaying && !m.host.sync.isRunning
-	if m.leading == nil || m.leading.successorID != raft.None || isDue && m.hasRoundCapacity(m.committed.Index) || m.nextRound.sizeBytes >= maxHeldBytes {
+	if m.leading == nil || m.leading.successorID != raft.None || m.host.isDraining.Load() ||
+		isDue && m.hasRoundCapacity(m.committed.Index) || m.nextRound.sizeBytes >= maxHeldBytes {
 		return false
 	}
 	// m.leading and m.committed do not yet reflect the messages of this iteration.

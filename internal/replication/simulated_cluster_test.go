@@ -76,6 +76,8 @@ type cluster struct {
 	nextValue      atomic.Int64
 	// isMetaUnconfirmed stands for stores that have not answered meta's leader.
 	isMetaUnconfirmed atomic.Bool
+	// prepareTransfer precedes each transfer of the leadership of group 1.
+	prepareTransfer atomic.Pointer[func(*replication.Replica)]
 
 	mutex  sync.Mutex
 	stores []*machine
@@ -170,6 +172,12 @@ func (c *cluster) startStore(m *machine, p *process) {
 	store := placement.Store{ID: m.disk.storeID, Address: m.address, Zone: m.zone}
 	endpoint := c.network.NewEndpoint(p.ctx, m.address)
 	endpoint.GetDiskUsage, endpoint.Files = m.disk.getUsage, cmp.Or[replication.FileStore](m.fileStore, &m.files)
+	endpoint.PrepareTransfer = func(replica *replication.Replica, proceed func()) {
+		if prepare := c.prepareTransfer.Load(); prepare != nil && replica.GroupID() == 1 {
+			(*prepare)(replica)
+		}
+		proceed()
+	}
 	host, err := endpoint.OpenStoreHost(store.ID, m.disk.getFileSystem(),
 		func(groupID uint32) (replication.StateMachine, error) { return p.disk.getMachine(groupID), nil })
 	require.NoError(c.t, err)

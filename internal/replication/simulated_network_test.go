@@ -117,6 +117,7 @@ func (n *SimulatedNetwork) Travel(ctx context.Context, from, to string) bool {
 type Endpoint struct {
 	Files                  FileStore
 	GetDiskUsage           func() diskspace.Usage
+	PrepareTransfer        func(replica *Replica, proceed func())
 	IdentityFile           vfs.File
 	IsMetaHistoryConfirmed func() bool
 
@@ -144,7 +145,7 @@ func (e *Endpoint) newConfig(id uint32, fileSystem vfs.FS, tickInterval time.Dur
 
 func (e *Endpoint) OpenStoreHost(id uint32, fileSystem vfs.FS, open func(uint32) (StateMachine, error)) (*Host, error) {
 	config, env := e.newConfig(id, fileSystem, storeTickInterval)
-	config.GetDiskUsage, config.Files = e.GetDiskUsage, e.Files
+	config.GetDiskUsage, config.Files, config.PrepareTransfer = e.GetDiskUsage, e.Files, e.PrepareTransfer
 	config.GetRoundInterval = func() time.Duration { return time.Duration(e.network.RoundInterval.Load()) }
 	return openStoreHost(config, env, open)
 }

@@ -9,6 +9,7 @@ Each linked file has the cost of its change.
 | --- | --- |
 | No failure causes a wrong answer, but a session ran on after losing a row, table or advisory lock | [Such a transaction fails](holder-commits-after-losing-its-table-or-advisory-lock.md), also without writes. |
 | A crash loses the locks of 0.2 s, of 0.4 s after a prepare, or of 2 s | [The delay after a prepare is gone](crash-loses-older-locks-after-a-prepare.md). The 2 s remain for thousands of locks, whose record is written whole. |
+| Planned restarts fail no transaction, but can under overload | [A store logs its locks even without a successor](planned-restart-beside-stalled-stores-loses-locks.md). |
 | Waiters keep their order, except with a `lock_timeout` | [They keep it too](waiter-with-lock-timeout-loses-its-position.md). |
 | 64 kB suffices, but some steps needed 220 kB | The steps need less, as [this one](merged-scan-exceeds-small-budget.md) does. |
 | A past time includes no later commit, but could be off by a minute | [Steps of the clock are detected](clock-step-shifted-past-reads.md). An election has [two](clock-step-across-election-shifts-past-read.md) more [cases](past-read-includes-later-commit-of-failed-leader.md). |
@@ -60,6 +61,5 @@ Each linked file has the cost of its change.
 
 | Subject | State |
 | --- | --- |
-| Planned restarts fail no transaction, but can under overload | It is a known issue, and has not been reproduced. |
 | I25 is unconditional, but holds for 99.9% of pages | It is a known gap in speed, with seeds as expected failures. |
 | Memory is bounded, but the catalog is outside the gateway's pool | P4 covers queries, and the values of functions and foreign keys are charged to the pool. Nothing compares the catalog with `--memory-limit`. With 240 MB of views, gateways used 900 MiB of their 1 GiB. |
