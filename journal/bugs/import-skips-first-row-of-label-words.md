@@ -2,8 +2,8 @@
 
 - **Found by:** An independent tester of recent fixes (a model).
 - **Symptom:** `import --header --columns` of a file without a header skipped `Penn State,State College`, warned, and succeeded.
-- **Cause:** [Plain texts count as a header](import-skips-first-row-of-texts.md) if most fields have a word of a column's name or of a list of usual labels.
-- **Open:** No fix was attempted.
-- **Left to try:** Requiring `--force-header` for every single file whose first line fits the columns' types. That refuses more real headers.
-- **Test:** `import_skips_first_row_of_label_words.py` in testing/knownbugs, an expected failure.
-- **Cost:** None, since nothing changed.
+- **Cause:** A line that fits the columns counted as a header by [its words](import-skips-first-row-of-texts.md), [its years](import-refuses-header-with-number.md), or its repetition in
+  several files. Rows have each of those too. A row in a single-byte encoding, or with a day-first date, was skipped without a warning, since the check could not parse it.
+- **Fix:** Those rules are removed. A line that names no column is skipped only if the table would refuse it in any encoding and date order. Otherwise the error names the ambiguity.
+- **Test:** `TestHeadersLineEndingsAndEmptyRows`, cases `row_of_label_words`, `row_in_two_files`, `row_in_latin1` and `row_of_day_first`, which fail without the fix.
+- **Cost:** `Name,City` above text columns of other names, and `region,2023,2024`, need `--force-header`. A header with a column's name, or a word above a number or date, does not.

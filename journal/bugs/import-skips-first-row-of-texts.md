@@ -6,4 +6,4 @@
 - **Fix:** A number other than a year always marks a possible row. Plain texts are a header only if several files start with them, or most fields have a word of a
   column's name or of a list of usual labels. No rule can be certain, so the rest needs `--force-header`.
 - **Test:** `TestHeadersLineEndingsAndEmptyRows`, cases `row_of_texts`, `row_with_bad_value`, `row_of_number_as_text` and `header_of_labels`.
-- **Cost:** A header such as `Kunde,Ort` above only text columns, or `Nr,7`, needs the flag. A row that has such a word in most fields is still skipped, with a warning.
+- **Cost:** A header such as `Kunde,Ort` above only text columns, or `Nr,7`, needs the flag. A row with such a word in most fields was still skipped, so [that rule was removed](import-skips-first-row-of-label-words.md).

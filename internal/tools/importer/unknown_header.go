@@ -9,15 +9,13 @@ import (
 	"strings"
 
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/data/types/datetime"
 )
 
 var (
 	numberPattern  = regexp.MustCompile(`[-+]?\d[\d.,]*`)
 	addressPattern = regexp.MustCompile(`\S+@\S+`)
 	yearPattern    = regexp.MustCompile(`^(19|20)\d\d$`)
-	wordPattern    = regexp.MustCompile(`\p{Lu}?\p{Ll}+|\p{L}+`)
-	// labelWords are common in the names of text columns, and rare in their values.
-	labelWords = strings.Fields(`address category city code col column comment country description email field id key label name note number region state status text title type value`)
 )
 
 // unknownHeader is a first line that names no column, and so may be the first row of a file without a header.
@@ -79,49 +77,33 @@ func (h *unknownHeader) addRows(other *unknownHeader) {
 	}
 }
 
-// check fails if the line may be a row. isCertain is set if it has a field that can only be a name, and none that seems a value.
-// isRepeated says that several files start with it.
-func (h *unknownHeader) check(options Options, nullText string, isRepeated bool) (isCertain bool, err error) {
-	hasName := len(h.fields) != len(options.TargetTypes)
+// check fails if the line may be a row. It is none only if the table would refuse it, and it does not resemble a row with a bad value.
+// isCertain is set if no field seems a value.
+func (h *unknownHeader) check(targetTypes []types.Type, nullText string) (isCertain bool, err error) {
+	isRefused := len(h.fields) != len(targetTypes)
 	var values []string
-	for index, field := range h.fields[:min(len(h.fields), len(options.TargetTypes))] {
-		switch columnType := options.TargetTypes[index]; {
+	for index, field := range h.fields[:min(len(h.fields), len(targetTypes))] {
+		switch columnType := targetTypes[index]; {
 		case field.text == "" || field.text == nullText:
-		case yearPattern.MatchString(field.text) && strings.Contains(options.TargetColumns[index], field.text):
-			hasName = true
 		case field.isShapeRepeated || field.shape == getShape("1") || acceptsText(columnType, field.text) && !acceptsText(columnType, "x"):
 			values = append(values, field.text)
 		case !acceptsText(columnType, field.text):
-			hasName = true
+			isRefused = true
 		}
 	}
 	// A field that its column refuses may also be a bad value, so it does not outweigh a number.
 	hasNumber := slices.ContainsFunc(values, func(text string) bool { return numberPattern.MatchString(text) && !yearPattern.MatchString(text) })
-	if len(values) > 0 && (!hasName || hasNumber) && !h.isReportHeader(values) {
+	if len(values) > 0 && (!isRefused || hasNumber) {
 		return false, fmt.Errorf("names none of the columns and has the value %.80q, so it may be a row: omit --header if it is one, or else pass --force-header", values[0])
 	}
-	mayBeTitle := len(h.fields) != len(options.TargetTypes) || slices.ContainsFunc(h.fields, func(field headerField) bool { return field.text == "" })
-	if mayBeTitle && h.firstRow != nil && h.firstRow.isReportHeader(h.firstRow.listNumbers()) {
+	mayBeTitle := len(h.fields) != len(targetTypes) || slices.ContainsFunc(h.fields, func(field headerField) bool { return field.text == "" })
+	if mayBeTitle && h.firstRow != nil && h.firstRow.isReportHeader() {
 		return false, errors.New("names none of the columns and precedes a series of years, so it may be a title: remove it if it is one, or else pass --force-header")
 	}
-	if !hasName && len(values) == 0 && !isRepeated && !h.hasMostlyLabels(options.TargetColumns) {
+	if !isRefused {
 		return false, errors.New("names none of the columns and fits their types, so it may be a row: omit --header if it is one, or else pass --force-header")
 	}
-	return hasName && len(values) == 0, nil
-}
-
-// hasMostlyLabels reports whether over half of the fields have a word of labelWords or of columnNames.
-func (h *unknownHeader) hasMostlyLabels(columnNames []string) bool {
-	knownWords, labelCount := append(wordPattern.FindAllString(strings.Join(columnNames, " "), -1), labelWords...), 0
-	isKnown := func(word string) bool {
-		return slices.ContainsFunc(knownWords, func(known string) bool { return strings.EqualFold(known, word) })
-	}
-	for _, field := range h.fields {
-		if slices.ContainsFunc(wordPattern.FindAllString(field.text, -1), isKnown) {
-			labelCount++
-		}
-	}
-	return 2*labelCount > len(h.fields)
+	return len(values) == 0, nil
 }
 
 func (h *unknownHeader) listNumbers() (numbers []string) {
@@ -133,9 +115,9 @@ func (h *unknownHeader) listNumbers() (numbers []string) {
 	return numbers
 }
 
-// isReportHeader reports whether values, which are fields of the line, name a column for each of several years. Few rows have years there.
-func (h *unknownHeader) isReportHeader(values []string) bool {
-	return isYearSeries(values) && 10*h.yearRowCount < h.rowCount
+// isReportHeader reports whether the numbers of the line name a column for each of several years. Few rows have years there.
+func (h *unknownHeader) isReportHeader() bool {
+	return isYearSeries(h.listNumbers()) && 10*h.yearRowCount < h.rowCount
 }
 
 // isYearSeries reports whether texts are at least two years, at a regular interval of at most a decade.
@@ -150,12 +132,15 @@ func isYearSeries(texts []string) bool {
 	return len(steps) == 1 && slices.Contains([]int{1, 2, 5, 10}, max(steps[0], -steps[0])) && !slices.ContainsFunc(texts, func(text string) bool { return !yearPattern.MatchString(text) })
 }
 
+// acceptsText reports whether columnType accepts text in any encoding and date order.
 func acceptsText(columnType types.Type, text string) bool {
-	_, err := types.ParseText(columnType, text, nil)
-	return err == nil
+	return slices.ContainsFunc([]datetime.DateOrder{datetime.MonthFirst, datetime.DayFirst}, func(order datetime.DateOrder) bool {
+		_, err := types.ParseText(columnType, strings.ToValidUTF8(text, "x"), &types.Environment{DateOrder: order})
+		return err == nil
+	})
 }
 
-// checkUnknownHeaders fails if a header without any name of a column may be a row, and warns where that is only possible.
+// checkUnknownHeaders fails if a header without any name of a column may be a row, and warns if it may be an invalid one.
 func checkUnknownHeaders(options Options, files []*inputFile, scans []fileScan) (warnings []string, err error) {
 	firstIndex, headerCount := slices.IndexFunc(scans, func(scan fileScan) bool { return scan.unknownHeader != nil }), 0
 	if firstIndex < 0 {
@@ -174,7 +159,7 @@ func checkUnknownHeaders(options Options, files []*inputFile, scans []fileScan) 
 			first.unknownHeader.addRows(scan.unknownHeader)
 		}
 	}
-	if isCertain, err := first.unknownHeader.check(options, first.config.GetNullText(), headerCount > 1); err != nil {
+	if isCertain, err := first.unknownHeader.check(options.TargetTypes, first.config.GetNullText()); err != nil {
 		return nil, fmt.Errorf("%s, line 1: %.80q %w", files[firstIndex].name, first.header, err)
 	} else if isCertain || headerCount > 1 {
 		return nil, nil
