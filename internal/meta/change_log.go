@@ -23,6 +23,8 @@ const (
 	truncationInterval = 10 * time.Second
 	// The change log may take this part of a store's disk, and no more than is still available.
 	changeLogDiskDivisor = 10
+	// sampleFlushDelay is the idle time after which samples get an entry of their own.
+	sampleFlushDelay = 10 * time.Millisecond
 )
 
 func (s *server) registerChangeLogHandlers() {
@@ -57,14 +59,49 @@ func (l *leader) confirmPresent(ctx context.Context, readTime int64) (commitcloc
 	return present, nil
 }
 
-// logIdleTime runs twice per state.IdleEntryInterval. Its entry commits nothing, so it adds no sample to the history.
-func (l *leader) logIdleTime(ctx context.Context, _ time.Time) error {
-	isHistoryUsed := l.config.HistoryRetention > 0 || l.machine.GetOldestCursor() != math.MaxUint64
-	idleDuration := time.Duration(l.readWallTime()-l.machine.GetLastEntryTime()) * time.Microsecond
-	if !isHistoryUsed || l.machine.GetClusterVersion() < version.Correctness || idleDuration.Abs() < state.IdleEntryInterval/2 {
+// keepsIdleTime reports whether an idle leader logs its time.
+func (s *server) keepsIdleTime() bool {
+	isHistoryUsed := s.config.HistoryRetention > 0 || s.machine.GetOldestCursor() != math.MaxUint64
+	return isHistoryUsed && s.machine.GetClusterVersion() >= version.Correctness
+}
+
+// waitForPredecessorClock precedes the first commit of a leader.
+func (s *server) waitForPredecessorClock(ctx context.Context) error {
+	if !s.keepsIdleTime() {
 		return nil
 	}
-	return l.propose(ctx, metapb.MethodCollectGarbage, &metapb.CollectGarbageCommand{MaxRecordCount: 1}, nil)
+	return wait.Sleep(ctx, s.machine.GetTakeoverDelay())
+}
+
+// logIdleTime runs twice per state.IdleEntryInterval.
+func (l *leader) logIdleTime(ctx context.Context, _ time.Time) error {
+	idleDuration := time.Duration(l.readWallTime()-l.machine.GetLastEntryTime()) * time.Microsecond
+	if !l.keepsIdleTime() || idleDuration.Abs() < state.IdleEntryInterval/2 {
+		return nil
+	}
+	return l.proposeEmptyEntry(ctx)
+}
+
+// flushSamples replicates the samples that no other entry carries, since the times after a lost one are refused.
+func (l *leader) flushSamples(ctx context.Context) {
+	for ctx.Err() == nil {
+		if !l.machine.HasUnsentSamples() {
+			select {
+			case <-l.machine.SamplesAdded():
+			case <-ctx.Done():
+			}
+		}
+		lastEntryTime := l.machine.GetLastEntryTime()
+		if wait.Sleep(ctx, sampleFlushDelay) == nil && l.machine.HasUnsentSamples() && l.machine.GetLastEntryTime() == lastEntryTime {
+			// After a failure, the next leader finds the samples missing.
+			_ = l.proposeEmptyEntry(ctx)
+		}
+	}
+}
+
+// proposeEmptyEntry logs the leader's time and samples. The entry commits nothing, so it needs no sample itself.
+func (l *leader) proposeEmptyEntry(ctx context.Context) error {
+	return l.propose(ctx, metapb.MethodAbort, &metapb.AbortRequest{}, nil)
 }
 
 func (l *leader) readChangeInterval(ctx context.Context, request *metapb.ChangeIntervalRequest) (*metapb.ChangeIntervalReply, error) {

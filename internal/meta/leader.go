@@ -48,6 +48,9 @@ func (s *server) leadRepeatedly(ctx context.Context) {
 
 // lead performs the tasks of the leader until ctx ends.
 func (s *server) lead(ctx context.Context) error {
+	if err := s.waitForPredecessorClock(ctx); err != nil {
+		return err
+	}
 	// The version comes first, so that a crash between the two commands cannot leave a new cluster without one.
 	if err := s.raiseUnsupportedVersion(ctx); err != nil {
 		return err
@@ -119,6 +122,7 @@ func (s *server) runLeaderTasks(ctx context.Context, history *historyWatch, isFi
 	tasks.Go(func() { repeatTask(ctx, "releasing advisory locks", metapb.HeartbeatInterval, l.removeAbandonedOwners) })
 	tasks.Go(func() { repeatTask(ctx, "starting the change log", metapb.HeartbeatInterval/4, l.confirmCapture) })
 	tasks.Go(func() { repeatTask(ctx, "logging the time", state.IdleEntryInterval/2, l.logIdleTime) })
+	tasks.Go(func() { l.flushSamples(ctx) })
 	tasks.Go(func() { repeatTask(ctx, "truncating the change log", truncationInterval, l.truncateChangeLog) })
 	tasks.Go(func() {
 		defer slotLagGauge.Reset()

@@ -173,6 +173,12 @@ func (m *member) applyCommitted() {
 	})
 }
 
+func (a *applier) observeAppend(entries []*raftpb.Entry) {
+	if observer, isObserver := a.stateMachine.(AppendObserver); isObserver && len(entries) > 0 && entries[len(entries)-1].GetType() == raftpb.EntryNormal {
+		observer.ObserveAppend(entries[len(entries)-1].GetData())
+	}
+}
+
 func (a *applier) isApplySlow() bool {
 	bulk, isBulk := a.stateMachine.(BulkStateMachine)
 	return isBulk && bulk.IsApplySlow()

@@ -227,6 +227,7 @@ func (m *member) receiveMessage(source link, message *raftpb.Message) {
 			return
 		}
 		m.recordAppend(message)
+		m.applier.observeAppend(message.GetEntries())
 		fallthrough
 	case raftpb.MsgHeartbeat:
 		if message.GetTerm() >= m.term {

@@ -50,6 +50,12 @@ type BulkStateMachine interface {
 	IsApplySlow() bool
 }
 
+// AppendObserver is a StateMachine that needs to know when entries arrive at a follower.
+type AppendObserver interface {
+	// ObserveAppend gets the data of the last entry of a message, which may never commit. It is called concurrently with the other methods, and must be quick.
+	ObserveAppend(data []byte)
+}
+
 // Snapshot is an immutable view of a state machine.
 type Snapshot interface {
 	// Write streams the view to writer, concurrently with Apply.

@@ -5,8 +5,7 @@
 - **Cause:** A commit had the time of its proposal, but became visible a replication later. A read also answered for a time whose entries
   were not applied yet.
 - **Fix:** From cluster version 5 on, meta's leader reads the clock when it applies an entry, and its next entry carries that sample to all
-  members. Until then it answers from its own samples. If it fails first, the time of the proposal stands, so the error remains for the
-  entries of its last round trip.
+  members. Until then it answers from its own samples. If it fails first, [its successor refuses the uncertain times](past-read-includes-later-commit-of-failed-leader.md).
 - **Rejected:** Making each snapshot wait for the entries in flight would add a replication to every read. Keeping the samples only on the
   leader would change the answers at each election.
 - **Test:** `TestPastReadHasExactlyTheCommitsThatWereVisible`.

@@ -81,7 +81,7 @@ func (c *Clock) IsSampleDue(currentTime int64) bool {
 		return false
 	}
 	age := currentTime - c.chunks[len(c.chunks)-1].BaseTime
-	return max(age, -age) >= maxRegularGap/2
+	return max(age, -age) >= MaxRegularGap/2
 }
 
 // findChunk returns the index of the last chunk that begins below timestamp, or 0.

@@ -1,6 +1,7 @@
 package commitclock
 
 import (
+	"fmt"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
@@ -16,7 +17,7 @@ type Runs []*metapb.ClockRun
 func (r *Runs) Add(sampleTime int64, logNumber uint64) {
 	if runs := *r; len(runs) > 0 {
 		last := runs[len(runs)-1]
-		if gap := sampleTime - last.EndTime; gap >= -MaxIgnoredStep.Microseconds() && gap <= maxRegularGap {
+		if gap := sampleTime - last.EndTime; gap >= -MaxIgnoredStep.Microseconds() && gap <= MaxRegularGap {
 			last.EndTime = max(last.EndTime, sampleTime)
 			return
 		}
@@ -38,8 +39,26 @@ func (r *Runs) AddChunks(chunks []*metapb.ClockChunk, logNumber uint64) {
 	}
 }
 
-// FindOverlap returns a period around targetTime that the clock has passed more than once, or nil. Such a time names no single state.
+// FindOverlap returns the longest period around targetTime that the clock has passed more than once, or nil. Such a time names no single state.
+// The period excludes its StartTime.
 func (r Runs) FindOverlap(targetTime int64) *metapb.ClockRun {
+	period := r.findFirstOverlap(targetTime)
+	for earlier := period; earlier != nil; earlier = r.findFirstOverlap(period.StartTime) {
+		period.StartTime = earlier.StartTime
+	}
+	for later := period; later != nil; later = r.findFirstOverlap(period.EndTime + 1) {
+		period.EndTime = later.EndTime
+	}
+	return period
+}
+
+// DescribeOverlap returns the reason for refusing a time within period, and the nearest other times.
+func DescribeOverlap(period *metapb.ClockRun, formatTime func(microseconds int64) string) string {
+	return fmt.Sprintf("meta's leader changed during a commit, or its clock has passed that time more than once; the nearest unambiguous times are %s and %s",
+		formatTime(period.StartTime), formatTime(period.EndTime+1))
+}
+
+func (r Runs) findFirstOverlap(targetTime int64) *metapb.ClockRun {
 	var first *metapb.ClockRun
 	for _, run := range r {
 		if targetTime <= run.StartTime || targetTime > run.EndTime {

@@ -7,8 +7,8 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 )
 
-// maxRegularGap is the longest time between two samples that is not suspected to be a jump of the clock.
-const maxRegularGap = int64(time.Minute / time.Microsecond)
+// MaxRegularGap is the longest time between two samples that is not suspected to be a jump of the clock.
+const MaxRegularGap = int64(time.Minute / time.Microsecond)
 
 // A longer gap is either a downtime or a jump of the clock. If the jump corrects a clock that was set back, the commits
 // before it are later than the times within it. So only its first readableGapDuration is readable, which gives the state before it.
@@ -38,8 +38,8 @@ func (s *Search) Add(sample Sample) {
 		s.startTime = math.MaxInt64
 	}
 	isPassed, gap := s.targetTime <= sample.Time, sample.Time-s.previousTime
-	if !s.isFinal && s.previousTime < s.targetTime && (isPassed || gap < -maxRegularGap) {
-		if s.isFinal = isPassed && gap <= maxRegularGap; s.isFinal || s.previousTime > s.startTime {
+	if !s.isFinal && s.previousTime < s.targetTime && (isPassed || gap < -MaxRegularGap) {
+		if s.isFinal = isPassed && gap <= MaxRegularGap; s.isFinal || s.previousTime > s.startTime {
 			s.timestamp, s.startTime = sample.Timestamp, s.previousTime
 		}
 	}

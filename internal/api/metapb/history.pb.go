@@ -486,8 +486,8 @@ type PastStateReply struct {
 	// catalog applies to an empty catalog.
 	Catalog     *CatalogEdit `protobuf:"bytes,2,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	CurrentTime int64        `protobuf:"varint,3,opt,name=current_time,json=currentTime,proto3" json:"current_time,omitempty"`
-	// is_ambiguous reports that timestamp is 0 because the clock has passed the time more than once.
-	IsAmbiguous   bool `protobuf:"varint,4,opt,name=is_ambiguous,json=isAmbiguous,proto3" json:"is_ambiguous,omitempty"`
+	// overlap is set if timestamp is 0 because the time is in that period, in which no time names a single state.
+	Overlap       *ClockRun `protobuf:"bytes,4,opt,name=overlap,proto3" json:"overlap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -543,11 +543,11 @@ func (x *PastStateReply) GetCurrentTime() int64 {
 	return 0
 }
 
-func (x *PastStateReply) GetIsAmbiguous() bool {
+func (x *PastStateReply) GetOverlap() *ClockRun {
 	if x != nil {
-		return x.IsAmbiguous
+		return x.Overlap
 	}
-	return false
+	return nil
 }
 
 var File_internal_api_metapb_history_proto protoreflect.FileDescriptor
@@ -588,12 +588,12 @@ const file_internal_api_metapb_history_proto_rawDesc = "" +
 	"\x10PastStateRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x122\n" +
-	"\x15known_catalog_version\x18\x03 \x01(\x04R\x13knownCatalogVersion\"\xa7\x01\n" +
+	"\x15known_catalog_version\x18\x03 \x01(\x04R\x13knownCatalogVersion\"\xb4\x01\n" +
 	"\x0ePastStateReply\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x121\n" +
 	"\acatalog\x18\x02 \x01(\v2\x17.ordex.meta.CatalogEditR\acatalog\x12!\n" +
-	"\fcurrent_time\x18\x03 \x01(\x03R\vcurrentTime\x12!\n" +
-	"\fis_ambiguous\x18\x04 \x01(\bR\visAmbiguousB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
+	"\fcurrent_time\x18\x03 \x01(\x03R\vcurrentTime\x12.\n" +
+	"\aoverlap\x18\x04 \x01(\v2\x14.ordex.meta.ClockRunR\aoverlapB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
 
 var (
 	file_internal_api_metapb_history_proto_rawDescOnce sync.Once
@@ -629,11 +629,12 @@ var file_internal_api_metapb_history_proto_depIdxs = []int32{
 	4, // 5: ordex.meta.History.revisions:type_name -> ordex.meta.CatalogRevision
 	1, // 6: ordex.meta.History.proposed_samples:type_name -> ordex.meta.ClockSample
 	3, // 7: ordex.meta.PastStateReply.catalog:type_name -> ordex.meta.CatalogEdit
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	2, // 8: ordex.meta.PastStateReply.overlap:type_name -> ordex.meta.ClockRun
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_history_proto_init() }

@@ -43,7 +43,7 @@ func Open(fileSystem vfs.FS, directory string) (*Machine, error) {
 		checkpointPath: fileSystem.PathJoin(directory, checkpointFileName),
 		state:          newState(),
 		movesChanged:   make(chan struct{}, 1),
-		timer:          commitTimer{readWallClock: time.Now},
+		timer:          commitTimer{readWallClock: time.Now, samplesAdded: make(chan struct{}, 1)},
 	}
 	if err := m.readCheckpoint(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("cannot load %s: %w", m.checkpointPath, err)

@@ -14,7 +14,7 @@ import (
 
 // A commit becomes visible when the leader applies its entry, which is a replication later than the time in the entry.
 // So from cluster version 5 on, the leader measures that moment, and a later entry carries the sample to all members.
-// The time of the proposal remains only for the last entries of a leader that fails.
+// The next leader records the uncertainty about the entries whose samples were lost (leader_change.go).
 
 const (
 	// An entry of sampledFormatVersion has samples of sampleBytes and their 16-bit count between the request and the wall time.
@@ -41,6 +41,10 @@ type commitTimer struct {
 	lastEndTime  time.Time
 	// stepTimes are the times of samples that reveal a step back, for the next commit.
 	stepTimes []int64
+	// leaderClock is what the member has learned from the entries of any leader.
+	leaderClock leaderClockEstimate
+	// samplesAdded has room for one signal.
+	samplesAdded chan struct{}
 }
 
 // readLocked returns the wall time, and notes whether the clock has been set back since the previous call.
@@ -79,17 +83,20 @@ func (t *commitTimer) measure(timestamps []uint64, proposed []commitclock.Sample
 		t.samples = append(t.samples, commitclock.Sample{Time: wallTime, Timestamp: timestamp})
 		t.stepTimes = nil
 	}
+	select {
+	case t.samplesAdded <- struct{}{}:
+	default:
+	}
 }
 
-// beginTerm forgets the previous reading, since a step back while another member was leading has dated no commit.
-// It notes a step if the clock is behind lastEntryTime, which the previous leader's clock may have passed by IdleEntryInterval.
-func (t *commitTimer) beginTerm(lastEntryTime int64) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.lastEndTime, t.stepTimes = time.Time{}, nil
-	if wallTime := t.readWallClock().UnixMicro(); lastEntryTime-wallTime > commitclock.MaxIgnoredStep.Microseconds() {
-		t.stepTimes = []int64{lastEntryTime + IdleEntryInterval.Microseconds(), wallTime}
-	}
+// SamplesAdded signals, to one receiver, that the leader has measured a commit.
+func (m *Machine) SamplesAdded() <-chan struct{} { return m.timer.samplesAdded }
+
+// HasUnsentSamples reports whether the next entry would carry a sample.
+func (m *Machine) HasUnsentSamples() bool {
+	m.timer.mutex.Lock()
+	defer m.timer.mutex.Unlock()
+	return m.timer.sentCount < len(m.timer.samples)
 }
 
 // SetWallClock must precede the first call of Apply. The default is time.Now.
@@ -100,6 +107,7 @@ func (m *Machine) WrapSampledCommand(method transport.Method, request []byte) []
 	t := &m.timer
 	t.mutex.Lock()
 	wallTime, unsent := t.readLocked(), t.samples[t.sentCount:]
+	t.leaderClock.observe(wallTime, t.lastEndTime)
 	if len(request) > maxSampledRequestBytes {
 		unsent = nil
 	}

@@ -119,8 +119,9 @@ func (m *Machine) GetPastState(request *metapb.PastStateRequest, present commitc
 		}
 		var runs commitclock.Runs
 		runs.AddChunks(chunks, 0)
-		if runs.Add(end.Time, 0); runs.FindOverlap(request.Time) != nil {
-			return &metapb.PastStateReply{CurrentTime: currentTime, IsAmbiguous: true}
+		runs.Add(end.Time, 0)
+		if overlap := runs.FindOverlap(request.Time); overlap != nil {
+			return &metapb.PastStateReply{CurrentTime: currentTime, Overlap: overlap}
 		}
 		search := commitclock.NewSearch(request.Time)
 		search.AddChunks(chunks, 0)

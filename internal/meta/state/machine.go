@@ -185,7 +185,8 @@ func (m *Machine) Apply(entries []replication.Entry) error {
 			}
 		}
 		if entry.Position.Term != m.state.applied.Term {
-			m.timer.beginTerm(m.state.history.lastEntryTime)
+			m.timer.beginTerm(&m.state.history)
+			ownTimestamps = nil
 		}
 		m.state.applied = entry.Position
 		if invariant.IsShared() {

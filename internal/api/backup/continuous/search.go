@@ -3,7 +3,6 @@ package continuous
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -116,8 +115,7 @@ func (a *Archive) PlanTime(ctx context.Context, targetTime int64) (*Plan, error)
 		return nil, err
 	}
 	if overlap := runs.FindOverlap(targetTime); overlap != nil {
-		return nil, a.newTimeError(targetTime, fmt.Sprintf("the clock was set back, and has passed the times from %s to %s more than once",
-			FormatTime(overlap.StartTime+1), FormatTime(overlap.EndTime)))
+		return nil, a.newTimeError(targetTime, commitclock.DescribeOverlap(overlap, FormatTime))
 	}
 	base := selectBaseByRun(bases, runs, targetTime)
 	if base == nil {

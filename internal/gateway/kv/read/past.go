@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"ordex.invalid/ordex.git/internal/api/commitclock"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/version"
@@ -64,8 +65,9 @@ func (c *Client) findPastState(ctx context.Context, state pastState) (*pastState
 	switch {
 	case err != nil:
 		return nil, route.ConvertMetaError(ctx, err)
-	case reply.IsAmbiguous:
-		return nil, sqlerror.Newf(pgerrcode.SnapshotTooOld, "ordex.read_time %s is ambiguous: meta's clock was set back, and has passed it more than once", formatTime(state.readTime))
+	case reply.Overlap != nil:
+		reason := commitclock.DescribeOverlap(reply.Overlap, func(microseconds int64) string { return formatTime(time.UnixMicro(microseconds)) })
+		return nil, sqlerror.Newf(pgerrcode.SnapshotTooOld, "ordex.read_time %s is ambiguous: %s", formatTime(state.readTime), reason)
 	case reply.Timestamp == 0 && state.readTime.UnixMicro() > reply.CurrentTime:
 		return nil, sqlerror.Newf(pgerrcode.InvalidParameterValue, "ordex.read_time %s is in the future: meta's clock reads %s",
 			formatTime(state.readTime), formatTime(time.UnixMicro(reply.CurrentTime)))
