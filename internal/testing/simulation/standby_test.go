@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ordex.invalid/ordex.git/internal/api/backup/continuous"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/base/wait"
 )
@@ -240,6 +241,26 @@ func TestPromotionWaitsForASlowStandby(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		require.NoError(t, standby.admin.Promote(t.Context(), false))
 		require.Equal(t, primary.summarize("t"), standby.summarize("t"))
+	})
+}
+
+func TestPrimaryStopsArchivingForAnAnnouncedPromotion(t *testing.T) {
+	runArchiveTest(t, day, func(primary *archiveTest) {
+		t, standby := primary.t, primary.startStandby()
+		expected := primary.insertRow()
+		time.Sleep(2 * time.Second)
+		archive, err := continuous.Open(t.Context(), primary.location)
+		require.NoError(t, err)
+		base, err := archive.FindNewestBase(t.Context())
+		require.NoError(t, err)
+		last, err := archive.AnnouncePromotion(t.Context(), &continuous.Standby{BaseProgress: base.Progress})
+		require.NoError(t, err)
+		time.Sleep(10 * time.Second)
+		lastNumber, err := archive.FindLastLogNumber(t.Context())
+		require.NoError(t, err)
+		require.LessOrEqual(t, lastNumber, last.Progress.LogNumber+1)
+		require.NoError(t, standby.admin.Promote(t.Context(), false))
+		require.Equal(t, expected.rows, standby.summarize("t"))
 	})
 }
 

@@ -6,6 +6,7 @@
 //	data/S/N-ID     a Block, or a backup location, that log file N names
 //	head            the Progress of a recent log file, which reveals the loss of the last ones
 //	owner           the Owner, which keeps other clusters out while the writer is silent
+//	promotion       a Standby that is ending its chain, if the writer has been faster
 //
 // A Base and a LogFile are created only if they do not exist, so each number has one writer. No two of them share a
 // file, so expiry deletes by number and never races with a backup.
@@ -137,10 +138,17 @@ func readAhead[Result any](ctx context.Context, count, concurrency int, read fun
 		var pending []func() (Result, error)
 		for next := 0; next < count || len(pending) > 0; pending = slices.Delete(pending, 0, 1) {
 			for ; next < count && len(pending) < concurrency; next++ {
-				index := next
-				getResult := sync.OnceValues(func() (Result, error) { return read(ctx, index) })
-				calls.Go(func() { _, _ = getResult() })
-				pending = append(pending, getResult)
+				var result Result
+				var err error
+				index, done := next, make(chan struct{})
+				calls.Go(func() {
+					defer close(done)
+					result, err = read(ctx, index)
+				})
+				pending = append(pending, func() (Result, error) {
+					<-done
+					return result, err
+				})
 			}
 			if !yield(pending[0]()) {
 				return

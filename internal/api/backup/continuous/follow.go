@@ -3,6 +3,7 @@ package continuous
 import (
 	"cmp"
 	"context"
+	"iter"
 
 	"github.com/jackc/pgerrcode"
 
@@ -12,6 +13,8 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 )
+
+const promotionName = "promotion"
 
 // A plan of PlanNextFiles ends with the file that reaches one of these limits.
 const (
@@ -41,8 +44,8 @@ func (a *Archive) PlanBase(ctx context.Context, number uint64) (*Plan, error) {
 // It returns nil if the next one does not exist yet, or is the one that EndChain has created.
 func (a *Archive) PlanNextFiles(ctx context.Context, standby *Standby, logNumber uint64, catalog *feed.Catalog) (*Plan, error) {
 	plan := a.newEmptyPlan(standby.BaseTimestamp, catalog)
-	for plan.LogNumber = logNumber; plan.LogNumber < logNumber+maxFollowedFileCount && len(plan.blocks) < maxFollowedBlockCount; {
-		file, err := a.ReadLog(ctx, plan.LogNumber+1)
+	plan.LogNumber = logNumber
+	for file, err := range a.readLogsAfter(ctx, logNumber) {
 		switch progress := file.GetProgress(); {
 		case standby.follows(progress):
 			plan.addLog(file, commitclock.Sample{Time: file.Interval.EndTime, Timestamp: file.Interval.Through})
@@ -55,8 +58,23 @@ func (a *Archive) PlanNextFiles(ctx context.Context, standby *Standby, logNumber
 			return nil, cmp.Or[error](err, sqlerror.Newf(pgerrcode.ObjectNotInPrerequisiteState,
 				"log file %d of %s follows a gap or a promotion, so only a new standby can continue", logNumber+1, a.address))
 		}
+		if len(plan.blocks) >= maxFollowedBlockCount {
+			break
+		}
 	}
 	return plan, nil
+}
+
+// readLogsAfter yields up to maxFollowedFileCount log files. Most polls find none, so it reads the first alone. It reads the others
+// concurrently, since the primary adds one each second, however long a request takes.
+func (a *Archive) readLogsAfter(ctx context.Context, logNumber uint64) iter.Seq2[*LogFile, error] {
+	return func(yield func(*LogFile, error) bool) {
+		// An unused read is not canceled, which would close its connection.
+		readLog := func(_ context.Context, index int) (*LogFile, error) { return a.ReadLog(ctx, logNumber+2+uint64(index)) }
+		if yield(a.ReadLog(ctx, logNumber+1)) {
+			readAhead(ctx, maxFollowedFileCount-1, maxFollowedBlockCount, readLog)(yield)
+		}
+	}
 }
 
 // CheckEnd fails if the log file after logNumber was written, and is missing.
@@ -74,14 +92,38 @@ func (a *Archive) EndChain(ctx context.Context, standby *Standby, logNumber uint
 	if err != nil {
 		return false, err
 	}
-	// A live primary adds a file each second, and may do so between any read and the next request. So later rounds try several numbers without a read.
+	// A live primary adds a file each second, and may do so between any read and the next request. So it is asked to stop.
+	// One of release 0.4 does not, so later rounds try several numbers without a read.
 	for round := 0; standby.follows(last.Progress); round++ {
-		if last, err = a.createEndFile(ctx, standby, last.Progress, 1+round/4); err != nil {
+		if round == 1 {
+			last, err = a.AnnouncePromotion(ctx, standby)
+		} else {
+			last, err = a.createEndFile(ctx, standby, last.Progress, 1+round/4)
+		}
+		if err != nil {
 			return false, err
 		}
 	}
 	next, err := a.ReadLog(ctx, logNumber+1)
 	return next.GetProgress().GetStreamId() == standby.StreamId, err
+}
+
+// AnnouncePromotion makes IsPromotionAnnounced true for the standby's chain, and then returns the last log file.
+func (a *Archive) AnnouncePromotion(ctx context.Context, standby *Standby) (*LogFile, error) {
+	if _, err := a.writeFile(ctx, a.files.Write, promotionName, standby); err != nil {
+		return nil, err
+	}
+	return a.ReadLastLog(ctx)
+}
+
+// IsPromotionAnnounced reports whether a standby is ending the chain of progress, whose writer must then add no file.
+func (a *Archive) IsPromotionAnnounced(ctx context.Context, progress *Progress) (bool, error) {
+	standby := &Standby{}
+	err := a.readFile(ctx, promotionName, standby)
+	if IsDamage(err) {
+		return false, nil
+	}
+	return err == nil && standby.follows(progress), err
 }
 
 // createEndFile tries up to attemptCount numbers after the file of progress, and returns the last file that it has reached.

@@ -1,13 +1,19 @@
 package continuous
 
 import (
+	"cmp"
 	"context"
 	"io"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/api/backup"
+	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/objectstore"
 )
@@ -52,6 +58,56 @@ func TestPromotionOvertakesALivePrimary(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, isReached)
 	require.Equal(t, endNumber, lastNumber)
+}
+
+// slowLocation delays each read and each conditional write by longer than a primary takes for a log file.
+type slowLocation struct{ objectstore.Location }
+
+const requestDelay = 1700 * time.Millisecond
+
+func (l slowLocation) OpenToRead(ctx context.Context, name string) (io.ReadSeekCloser, int64, error) {
+	time.Sleep(requestDelay)
+	return l.Location.OpenToRead(ctx, name)
+}
+
+func (l slowLocation) Create(ctx context.Context, name string, content []byte) error {
+	time.Sleep(requestDelay)
+	return l.Location.Create(ctx, name, content)
+}
+
+func TestSlowStandbyCatchesUpAndEndsTheChain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		var writer sync.WaitGroup
+		defer writer.Wait()
+		defer cancel()
+		primary := openTestArchive(t)
+		writer.Go(func() {
+			for number := uint64(1); ctx.Err() == nil; number++ {
+				file := &LogFile{Progress: &Progress{LogNumber: number, StreamId: 1, ChainStart: 1}, Interval: &metapb.ChangeInterval{EndTime: 1}}
+				if isAnnounced, err := primary.IsPromotionAnnounced(ctx, file.Progress); !assert.NoError(t, err) || isAnnounced {
+					return
+				}
+				_, err := primary.NewLogWriter(ctx, file).Commit(ctx)
+				assert.NoError(t, err)
+				time.Sleep(time.Second)
+			}
+		})
+		time.Sleep(10 * time.Second)
+		distant := &Archive{primary.address, slowLocation{primary.files}}
+		standby := &Standby{StreamId: 2, BaseProgress: &Progress{StreamId: 1, ChainStart: 1}}
+		plan, err := distant.PlanNextFiles(ctx, standby, 1, new(feed.Catalog))
+		require.NoError(t, err)
+		require.True(t, plan.IsAtEnd)
+		_, err = distant.EndChain(ctx, standby, plan.LogNumber)
+		require.NoError(t, cmp.Or(err, ctx.Err()))
+		last, err := primary.ReadLastLog(ctx)
+		require.NoError(t, err)
+		require.Equal(t, standby.StreamId, last.Progress.StreamId)
+		isAnnounced, err := primary.IsPromotionAnnounced(ctx, last.Progress)
+		require.NoError(t, err)
+		require.False(t, isAnnounced, "the announcement applies to the next chain")
+	})
 }
 
 func openTestArchive(t *testing.T) *Archive {

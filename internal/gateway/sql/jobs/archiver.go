@@ -192,6 +192,7 @@ func (a *archiver) writeLogFile(ctx context.Context) (*continuous.LogFile, error
 	steps.Go(func() error { return a.exportNewIndexes(stepContext, writer) })
 	if progress.ChainStart != progress.LogNumber {
 		steps.Go(func() error { return a.archive.CheckLogExists(stepContext, a.last.Progress.LogNumber) })
+		steps.Go(func() error { return a.checkNoPromotion(stepContext, a.last.Progress) })
 	}
 	if err := steps.Wait(); err != nil {
 		return nil, err
@@ -211,6 +212,15 @@ func (a *archiver) writeLogFile(ctx context.Context) (*continuous.LogFile, error
 		err = a.checkOwnHistory(ctx, existing)
 	}
 	return existing, err
+}
+
+// checkNoPromotion leaves the next log file of the chain of progress to a standby that has asked for it.
+func (a *archiver) checkNoPromotion(ctx context.Context, progress *continuous.Progress) error {
+	isAnnounced, err := a.archive.IsPromotionAnnounced(ctx, progress)
+	if isAnnounced {
+		return a.newTakeoverError()
+	}
+	return err
 }
 
 // checkOwnHistory fails unless the cluster had the last commit of file when that was written. After a return of all its disks to
