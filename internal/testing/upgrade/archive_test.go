@@ -1,0 +1,60 @@
+package upgrade
+
+import (
+	"path/filepath"
+	"testing"
+
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
+	"ordex.invalid/ordex.git/internal/tools/cluster"
+)
+
+func TestArchiveOfVersion4IsRestoredAndFollowed(t *testing.T) {
+	t.Parallel()
+	oldBinary, newBinary := clustertest.BuildRelease(t, clustertest.Version4Commit), clustertest.BuildBinary(t)
+	source := clustertest.Start(t, cluster.Options{Binary: oldBinary, MetaCount: 1, GatewayCount: 1})
+	directory, client := t.TempDir(), sqltest.Connect(t, source.DSNs[0])
+	location := filepath.Join(directory, "archive")
+	client.MustRun(`CREATE TYPE state AS ENUM ('open', 'paid'); CREATE TABLE orders (id serial PRIMARY KEY, state state, total numeric);
+		INSERT INTO orders (state, total) SELECT 'open', n FROM generate_series(1, 1000) n; CREATE TABLE drafts (id int)`)
+	runCommand(t, directory, oldBinary, "backup", "--dsn", source.DSNs[0], "--to", location, "--continuous")
+
+	const query = "SELECT md5(string_agg(concat_ws('/', id, state, total, note), ',' ORDER BY id)), (SELECT count(*) FROM paid_orders) FROM orders"
+	for _, statement := range []string{
+		"UPDATE orders SET state = 'paid' WHERE id % 3 = 0",
+		"ALTER TABLE orders ADD note text DEFAULT 'none'",
+		"CREATE UNIQUE INDEX ON orders (total)",
+		"CREATE VIEW paid_orders AS SELECT id FROM orders WHERE state = 'paid'",
+		// These changes are too large for the log file itself.
+		"INSERT INTO orders (total, note) SELECT n, md5(n::text) FROM generate_series(1001, 6000) n",
+	} {
+		client.MustRun(statement)
+	}
+	earlierRows, earlierTime := client.MustRun(query), client.MustRun("SELECT now()")
+	// Release 0.4 can date a commit 250 µs late or early.
+	client.MustRun("SELECT pg_sleep(0.01)")
+	client.MustRun("DELETE FROM orders WHERE id % 2 = 0; DROP TABLE drafts")
+	latestRows := client.MustRun(query)
+	runCommand(t, directory, oldBinary, "backup", "stop", "--dsn", source.DSNs[0], "--to", location)
+	source.Kill()
+
+	runCommand(t, directory, newBinary, "backup", "list", "--from", location)
+	for _, test := range []struct{ flag, expectedRows, expectedDraftCount string }{
+		{"--at=" + earlierTime, earlierRows, "1"},
+		{"--follow=false", latestRows, "0"},
+		{"--follow", latestRows, "0"},
+	} {
+		target := sqltest.StartCluster(t)
+		runCommand(t, directory, newBinary, "restore", "--dsn", target.DSNs[0], "--from", location, test.flag)
+		if test.flag == "--follow" {
+			runCommand(t, directory, newBinary, "admin", "promote", "--data-dir", target.DataDirectory)
+		}
+		restored := sqltest.Connect(t, target.DSNs[0])
+		restored.Expect(query, test.expectedRows)
+		restored.Expect("SELECT count(*) FROM pg_tables WHERE tablename = 'drafts'", test.expectedDraftCount)
+		restored.Expect("INSERT INTO orders (total) VALUES (7)", "ERROR 23505")
+		restored.Expect("INSERT INTO orders (total) VALUES (0) RETURNING id > 6000, note", "t|none\nINSERT 0 1")
+		runCommand(t, directory, newBinary, "admin", "check", "--data-dir", target.DataDirectory)
+		target.Kill()
+	}
+}
