@@ -132,6 +132,10 @@ func (s *statement) changeSequence(changed *catalog.Sequence, options []*pg.Node
 	}
 	if restart.GetArg() != nil {
 		changed.First, err = parseIntegerOption(restart)
+		// A dump of release 0.1 restarts after the highest row, even if that has the last value.
+		if _, high := changed.GetDeclaredBounds(); changed.First > high && changed.Increment > 0 && s.isInDumpMode() {
+			changed.First, changed.SkipsFirst = high, true
+		}
 	}
 	return cmp.Or(err, checkSequence(changed, changed.First))
 }
