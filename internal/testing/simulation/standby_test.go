@@ -264,6 +264,20 @@ func TestPrimaryStopsArchivingForAnAnnouncedPromotion(t *testing.T) {
 	})
 }
 
+func TestSnapshotOfAStandbyReadsASequenceThatWasDroppedSince(t *testing.T) {
+	runArchiveTest(t, day, func(primary *archiveTest) {
+		primary.query("CREATE SEQUENCE tickets; SELECT setval('tickets', 7)")
+		standby := primary.startStandby()
+		reader := (&shop{cluster: standby.cluster, t: standby.t}).connect(0)
+		const query = "SELECT last_value FROM tickets"
+		reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
+		expected := reader.execute(query)
+		primary.query("DROP SEQUENCE tickets")
+		standby.waitForReplay()
+		require.Equal(standby.t, expected, reader.execute(query))
+	})
+}
+
 func TestPromotionThatMeetsDamageLeavesThePrimaryArchiving(t *testing.T) {
 	runArchiveTest(t, day, func(primary *archiveTest) {
 		t, standby := primary.t, primary.startStandby()

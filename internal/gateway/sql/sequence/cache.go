@@ -199,6 +199,10 @@ func ReadCounter(ctx context.Context, client *kv.Client, sequence *catalog.Seque
 
 // CheckRetired fails unless meta still has the counter of sequence, which is no longer in use. A deleted one reads as unused.
 func CheckRetired(ctx context.Context, client *kv.Client, sequence *catalog.Sequence) error {
+	// A standby neither retires nor deletes a counter.
+	if client.Mirror.GetLatestView().Catalog.GetSettings().IsStandby {
+		return nil
+	}
 	unused, err := client.ReserveCounter(ctx, sequence.GetCounterName(), 0)
 	if err == nil && unused < metapb.RetiredCounterValue {
 		return newChangedError()
