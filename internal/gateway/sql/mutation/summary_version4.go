@@ -65,10 +65,18 @@ func (w *Writer) summarizeChange(table *catalog.Table, oldRow, newRow []types.Da
 			s.UsedColumns = slices.Insert(s.UsedColumns, index, position)
 		}
 	}
-	if s.KeyHashes != nil {
+	if s.KeyHashes != nil && (operation != catalog.PublishUpdate || !s.canIgnoreUpdate(oldRow, newRow)) {
 		w.key, _ = primary.Layout.AppendKey(w.key[:0], keyRow)
 		s.addKey(operation, w.key)
 	}
+}
+
+// canIgnoreUpdate reports whether an update changes nothing, and no publication sends it but omits a later deletion of its row.
+func (s *Summary) canIgnoreUpdate(oldRow, newRow []types.Datum) bool {
+	columnCount := len(s.Definition.Table.Columns)
+	return slices.EqualFunc(oldRow[:columnCount], newRow[:columnCount], types.Datum.IsIdentical) && !slices.ContainsFunc(s.Definition.Memberships, func(member catalog.Membership) bool {
+		return slices.Contains(member.Operations, catalog.PublishUpdate) && !slices.Contains(member.Operations, catalog.PublishDelete)
+	})
 }
 
 func (s *Summary) addKey(operation catalog.Operation, key []byte) {

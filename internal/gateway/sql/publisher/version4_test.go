@@ -128,6 +128,8 @@ func TestIncompleteNetEffectIsRefusedAtVersion4(t *testing.T) {
 		{"insert, update, delete", update + "TRUNCATE items", true},
 		{"insert, update", update + "DELETE FROM items", true},
 		{"insert, update", "UPDATE items SET id = 3", true},
+		{"insert, delete", insert + update + "DELETE FROM items WHERE id = 1", true},
+		{"insert, truncate", insert + update + "TRUNCATE items; " + insert + update, true},
 
 		{allOperations, insert + update + "DELETE FROM items WHERE id = 2; UPDATE items SET id = 3; TRUNCATE items", false},
 		{allOperations, "UPDATE items SET amount = 0 WHERE false; " + unpublish + update, false},
@@ -136,6 +138,9 @@ func TestIncompleteNetEffectIsRefusedAtVersion4(t *testing.T) {
 		{allOperations, "INSERT INTO spare VALUES (1); " + update + "ALTER PUBLICATION shop ADD TABLE spare", false},
 		{allOperations, "ALTER TABLE items ADD total int; UPDATE items SET total = amount; ALTER TABLE items DROP amount; ALTER TABLE items RENAME TO goods", false},
 		{"insert", update + insert + "DELETE FROM items WHERE id = 1", false},
+		{"insert", insert + "UPDATE items SET amount = amount", false},
+		{"insert, delete", insert + update + "DELETE FROM items WHERE id = 2", false},
+		{"insert, truncate", insert + update + "DELETE FROM items; TRUNCATE items; " + insert, false},
 	} {
 		client.MustRun(`DROP TABLE IF EXISTS items, goods, spare; CREATE TABLE items (id int PRIMARY KEY, amount int, note text); CREATE TABLE spare (id int PRIMARY KEY);
 			INSERT INTO items VALUES (1, 1);` + republish + "ALTER PUBLICATION shop SET (publish = '" + test.operations + "')")

@@ -49,47 +49,84 @@ func (t *Transaction) checkNetEffects(ctx context.Context) error {
 	return err
 }
 
-// checkOmittedOperations fails if an operation that a publication omits has undone or replaced one that it has.
-func checkOmittedOperations(summaries []*mutation.Summary) error {
-	type publishedRow struct {
-		publicationName string
-		keyHash         uint64
+// publishedRows follows the rows that a transaction changes in one table of a publication.
+type publishedRows struct {
+	// isChanged reports any published change of a row.
+	isChanged bool
+	// changedKeys have a published insert or update. overwrittenKeys have an omitted operation after that, which refusal describes.
+	changedKeys, overwrittenKeys map[uint64]bool
+	refusal                      error
+}
+
+func newPublishedRows() *publishedRows {
+	return &publishedRows{changedKeys: map[uint64]bool{}, overwrittenKeys: map[uint64]bool{}}
+}
+
+// add fails if no later operation can correct the difference that an omitted one makes.
+func (r *publishedRows) add(summary *mutation.Summary, member catalog.Membership, operation catalog.Operation) error {
+	table, isPublished := summary.Definition.Table, slices.Contains(member.Operations, operation)
+	newRefusal := func() error {
+		return ddl.NewNetEffectError(fmt.Sprintf("changing a row of table %q twice in one transaction", table.Name),
+			fmt.Sprintf("Publication %q omits the later %s, and cannot send the earlier change without it.", member.PublicationName, operation))
 	}
+	switch {
+	case isPublished && operation == catalog.PublishTruncate:
+		*r = *newPublishedRows()
+	case isPublished:
+		r.isChanged = true
+		for _, keyHash := range summary.KeyHashes[operation] {
+			r.changedKeys[keyHash] = operation != catalog.PublishDelete
+			// With another identity, a subscriber that lacks an update may not find the row.
+			if operation == catalog.PublishDelete && table.ReplicaIdentity == catalog.ReplicaIdentityDefault {
+				delete(r.overwrittenKeys, keyHash)
+			}
+		}
+	case operation == catalog.PublishInsert:
+	case r.isChanged && (operation == catalog.PublishTruncate || summary.OmitsKeys):
+		return newRefusal()
+	default:
+		previousCount := len(r.overwrittenKeys)
+		for _, keyHash := range summary.KeyHashes[operation] {
+			if r.changedKeys[keyHash] {
+				r.overwrittenKeys[keyHash] = true
+			}
+		}
+		if len(r.overwrittenKeys) > previousCount {
+			r.refusal = newRefusal()
+		}
+	}
+	return nil
+}
+
+// checkOmittedOperations fails if an operation that a publication omits has undone or replaced one that it has, unless a published one removes that row.
+func checkOmittedOperations(summaries []*mutation.Summary) error {
 	type publishedTable struct {
 		publicationName string
 		tableID         uint32
 	}
-	// changedRows have a published insert or update, and changedTables any published change of a row.
-	changedRows, changedTables := map[publishedRow]bool{}, map[publishedTable]bool{}
+	rowsByTable := map[publishedTable]*publishedRows{}
 	for _, summary := range summaries {
 		table := summary.Definition.Table
 		for _, member := range summary.Definition.Memberships {
-			name := member.PublicationName
+			key := publishedTable{member.PublicationName, table.ID}
 			isPublished := func(operation catalog.Operation) bool { return slices.Contains(member.Operations, operation) }
 			if hasUpdates := isPublished(catalog.PublishUpdate); summary.ChangesKey && (isPublished(catalog.PublishInsert) != hasUpdates || isPublished(catalog.PublishDelete) != hasUpdates) {
 				return ddl.NewNetEffectError(fmt.Sprintf("changing a primary key of table %q", table.Name),
-					fmt.Sprintf("Publication %q omits operations, so it cannot send the update as a deletion and an insert.", name))
+					fmt.Sprintf("Publication %q omits operations, so it cannot send the update as a deletion and an insert.", member.PublicationName))
+			}
+			if rowsByTable[key] == nil {
+				rowsByTable[key] = newPublishedRows()
 			}
 			for _, operation := range summary.Operations {
-				isOverwritten := false
-				switch {
-				case operation == catalog.PublishTruncate:
-					isOverwritten = !isPublished(operation) && changedTables[publishedTable{name, table.ID}]
-					changedTables[publishedTable{name, table.ID}] = false
-				case isPublished(operation):
-					changedTables[publishedTable{name, table.ID}] = true
-					for _, keyHash := range summary.KeyHashes[operation] {
-						changedRows[publishedRow{name, keyHash}] = operation != catalog.PublishDelete
-					}
-				case operation != catalog.PublishInsert:
-					isOverwritten = summary.OmitsKeys && changedTables[publishedTable{name, table.ID}] ||
-						slices.ContainsFunc(summary.KeyHashes[operation], func(keyHash uint64) bool { return changedRows[publishedRow{name, keyHash}] })
-				}
-				if isOverwritten {
-					return ddl.NewNetEffectError(fmt.Sprintf("changing a row of table %q twice in one transaction", table.Name),
-						fmt.Sprintf("Publication %q omits the later %s, and cannot send the earlier change without it.", name, operation))
+				if err := rowsByTable[key].add(summary, member, operation); err != nil {
+					return err
 				}
 			}
+		}
+	}
+	for _, rows := range rowsByTable {
+		if len(rows.overwrittenKeys) > 0 {
+			return rows.refusal
 		}
 	}
 	return nil
