@@ -82,8 +82,9 @@ type EventSource struct {
 	DefinitionIndex uint64
 	// Escrow is nil unless the transaction has written a published table.
 	Escrow EscrowSource
-	// Summary is nil unless the transaction cannot write events.
-	Summary *Summary
+	// Summaries is nil unless the transaction cannot write events.
+	Summaries    *Summaries
+	SummaryIndex int
 }
 
 // EscrowSource has the escrow updates of a transaction. *kv.Transaction implements it.
@@ -105,7 +106,7 @@ func (w *Writer) beginEvent(event Event) {
 
 // recordChange follows the index entries of a changed row. oldRow is nil for an insert, and newRow for a deletion.
 func (w *Writer) recordChange(table *catalog.Table, oldRow, newRow []types.Datum) {
-	if w.Events.Summary != nil {
+	if w.Events.Summaries != nil {
 		w.summarizeChange(table, oldRow, newRow)
 	}
 	var total []byte

@@ -8,7 +8,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
-// Summary describes what one statement has changed in a published table. It replaces the events in a transaction of cluster version 4.
+// Summary describes what consecutive statements have changed in a published table. It replaces the events in a transaction of cluster version 4.
 type Summary struct {
 	Definition catalog.PublishedDefinition
 	Operations []catalog.Operation
@@ -16,12 +16,23 @@ type Summary struct {
 	UsedColumns []int
 	// ChangesKey reports an update of a primary key.
 	ChangesKey bool
-	// KeyHashes has the primary keys of each operation. It is nil unless a publication omits an operation.
-	KeyHashes map[catalog.Operation][]uint64
-	// OmitsKeys reports that KeyHashes is incomplete. So is that of each later summary.
-	OmitsKeys bool
-	// totalKeyCount includes the keys of the earlier summaries.
-	totalKeyCount int
+	// RowChanges are in order. They are only recorded if a publication omits updates or deletions.
+	RowChanges []RowChange
+	// UnrecordedOperations are those of the changes that follow RowChanges, beyond the limit of the transaction.
+	UnrecordedOperations []catalog.Operation
+	recordsRows          bool
+}
+
+// RowChange has the hash of a primary key, and an index in Summary.Operations.
+type RowChange struct {
+	KeyHash        uint64
+	OperationIndex uint8
+}
+
+// Summaries are those of a transaction. A copy that is made between two statements does not see later changes, as a savepoint requires.
+type Summaries struct {
+	List         []Summary
+	keyHashCount int
 }
 
 // maxKeyHashCount bounds the memory of a transaction's summaries.
@@ -29,23 +40,32 @@ const maxKeyHashCount = 1 << 19
 
 var keyHashSeed = maphash.MakeSeed()
 
-// NewSummary returns the summary of a statement that has not yet changed a row. earlier has those of its transaction.
-func NewSummary(definition catalog.PublishedDefinition, earlier []*Summary) *Summary {
-	s := &Summary{Definition: definition}
-	if len(earlier) > 0 {
-		s.totalKeyCount = earlier[len(earlier)-1].totalKeyCount
-	}
-	for _, member := range definition.Memberships {
-		if !slices.Contains(member.Operations, catalog.PublishUpdate) || !slices.Contains(member.Operations, catalog.PublishDelete) {
-			s.KeyHashes = map[catalog.Operation][]uint64{}
+// BeginStatement returns the index of the summary for a statement's changes of rows. It continues the table's last one if possible.
+func (s *Summaries) BeginStatement(definition catalog.PublishedDefinition) int {
+	s.List = slices.Clone(s.List)
+	for index, last := range slices.Backward(s.List) {
+		if last.Definition.Table.ID != definition.Table.ID {
+			continue
 		}
+		if last.Definition.Equal(definition) && !slices.Contains(last.Operations, catalog.PublishTruncate) {
+			return index
+		}
+		break
 	}
-	return s
+	s.List = append(s.List, Summary{Definition: definition, recordsRows: slices.ContainsFunc(definition.Memberships, func(member catalog.Membership) bool {
+		return !slices.Contains(member.Operations, catalog.PublishUpdate) || !slices.Contains(member.Operations, catalog.PublishDelete)
+	})})
+	return len(s.List) - 1
+}
+
+// AddTruncation records a TRUNCATE.
+func (s *Summaries) AddTruncation(definition catalog.PublishedDefinition) {
+	s.List = append(s.List, Summary{Definition: definition, Operations: []catalog.Operation{catalog.PublishTruncate}})
 }
 
 // summarizeChange takes the arguments of recordChange.
 func (w *Writer) summarizeChange(table *catalog.Table, oldRow, newRow []types.Datum) {
-	s, primary := w.Events.Summary, table.GetPrimaryIndex()
+	s, primary := &w.Events.Summaries.List[w.Events.SummaryIndex], table.GetPrimaryIndex()
 	operation, keyRow := catalog.PublishUpdate, oldRow
 	switch {
 	case oldRow == nil:
@@ -62,12 +82,12 @@ func (w *Writer) summarizeChange(table *catalog.Table, oldRow, newRow []types.Da
 		isUsed := oldRow != nil && table.ReplicaIdentity == catalog.ReplicaIdentityFull ||
 			oldRow == nil && !newRow[position].IsNull() || operation == catalog.PublishUpdate && !oldRow[position].IsIdentical(newRow[position])
 		if index, isKnown := slices.BinarySearch(s.UsedColumns, position); isUsed && !isKnown {
-			s.UsedColumns = slices.Insert(s.UsedColumns, index, position)
+			s.UsedColumns = slices.Insert(slices.Clip(s.UsedColumns), index, position)
 		}
 	}
-	if s.KeyHashes != nil && (operation != catalog.PublishUpdate || !s.canIgnoreUpdate(oldRow, newRow)) {
+	if s.recordsRows && (operation != catalog.PublishUpdate || !s.canIgnoreUpdate(oldRow, newRow)) {
 		w.key, _ = primary.Layout.AppendKey(w.key[:0], keyRow)
-		s.addKey(operation, w.key)
+		w.Events.Summaries.addKey(s, operation, w.key)
 	}
 }
 
@@ -79,9 +99,11 @@ func (s *Summary) canIgnoreUpdate(oldRow, newRow []types.Datum) bool {
 	})
 }
 
-func (s *Summary) addKey(operation catalog.Operation, key []byte) {
-	if s.OmitsKeys = s.totalKeyCount == maxKeyHashCount; !s.OmitsKeys {
-		s.totalKeyCount++
-		s.KeyHashes[operation] = append(s.KeyHashes[operation], maphash.Bytes(keyHashSeed, key))
+func (s *Summaries) addKey(summary *Summary, operation catalog.Operation, key []byte) {
+	if s.keyHashCount < maxKeyHashCount {
+		s.keyHashCount++
+		summary.RowChanges = append(summary.RowChanges, RowChange{maphash.Bytes(keyHashSeed, key), uint8(slices.Index(summary.Operations, operation))})
+	} else if !slices.Contains(summary.UnrecordedOperations, operation) {
+		summary.UnrecordedOperations = append(summary.UnrecordedOperations, operation)
 	}
 }

@@ -128,6 +128,8 @@ func TestIncompleteNetEffectIsRefusedAtVersion4(t *testing.T) {
 		{"insert, update, delete", update + "TRUNCATE items", true},
 		{"insert, update", update + "DELETE FROM items", true},
 		{"insert, update", "UPDATE items SET id = 3", true},
+		{"insert", insert + "UPDATE items SET amount = NULL", true},
+		{"insert, delete", insert + update + "SAVEPOINT s; DELETE FROM items; ROLLBACK TO s", true},
 		{"insert, delete", insert + update + "DELETE FROM items WHERE id = 1", true},
 		{"insert, truncate", insert + update + "TRUNCATE items; " + insert + update, true},
 
@@ -138,6 +140,7 @@ func TestIncompleteNetEffectIsRefusedAtVersion4(t *testing.T) {
 		{allOperations, "INSERT INTO spare VALUES (1); " + update + "ALTER PUBLICATION shop ADD TABLE spare", false},
 		{allOperations, "ALTER TABLE items ADD total int; UPDATE items SET total = amount; ALTER TABLE items DROP amount; ALTER TABLE items RENAME TO goods", false},
 		{"insert", update + insert + "DELETE FROM items WHERE id = 1", false},
+		{"insert", insert + "SAVEPOINT s; " + update + "ROLLBACK TO s", false},
 		{"insert", insert + "UPDATE items SET amount = amount", false},
 		{"insert, delete", insert + update + "DELETE FROM items WHERE id = 2", false},
 		{"insert, truncate", insert + update + "DELETE FROM items; TRUNCATE items; " + insert, false},

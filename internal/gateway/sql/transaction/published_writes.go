@@ -19,7 +19,7 @@ type publishedWrites struct {
 	definitions []catalog.PublishedDefinition
 	truncations []mutation.Event
 	// summaries replace both if the transaction cannot write events.
-	summaries []*mutation.Summary
+	summaries mutation.Summaries
 }
 
 func (w *publishedWrites) addDefinition(definition catalog.PublishedDefinition) (index uint64) {
@@ -69,7 +69,9 @@ func (t *Transaction) IsPublished(table *catalog.Table) bool {
 func (t *Transaction) GetEventSource(table *catalog.Table) (source mutation.EventSource) {
 	definition, published := t.schema.GetPublishedDefinition(table), &t.effects.written.published
 	if !t.GetWrites().AcceptsEvents() {
-		source.Summary = t.addSummary(definition)
+		if t.needsSummary(definition) {
+			source.Summaries, source.SummaryIndex = &published.summaries, published.summaries.BeginStatement(definition)
+		}
 	} else if definition.IsPublished() {
 		source.IsPublished, source.DefinitionIndex = true, published.addDefinition(definition)
 	}
@@ -87,8 +89,8 @@ func (t *Transaction) addTruncation(ctx context.Context, truncation ddl.Truncati
 			return err
 		}
 		if !t.GetWrites().AcceptsEvents() {
-			if summary := t.addSummary(definition); summary != nil {
-				summary.Operations = []catalog.Operation{catalog.PublishTruncate}
+			if t.needsSummary(definition) {
+				published.summaries.AddTruncation(definition)
 			}
 		} else if definition.IsPublished() {
 			published.truncations = append(published.truncations, mutation.Event{

@@ -14,27 +14,21 @@ import (
 
 // A transaction that began at cluster version 4 is published as its net effect on each row, under the definitions of its commit.
 
-// addSummary returns nil if no publication can have the statement's changes.
-func (t *Transaction) addSummary(definition catalog.PublishedDefinition) *mutation.Summary {
-	if !definition.IsPublished() && (t.schemaChanges == nil || len(t.committedSchema.ListPublications()) == 0) {
-		return nil
-	}
-	published := &t.effects.written.published
-	summary := mutation.NewSummary(definition, published.summaries)
-	published.summaries = append(published.summaries, summary)
-	return summary
+// needsSummary is false if no publication can have the statement's changes.
+func (t *Transaction) needsSummary(definition catalog.PublishedDefinition) bool {
+	return definition.IsPublished() || t.schemaChanges != nil && len(t.committedSchema.ListPublications()) > 0
 }
 
 // checkNetEffects refuses a commit after which a subscriber could have other rows than after its statements. It needs a logical slot for that.
 func (t *Transaction) checkNetEffects(ctx context.Context) error {
-	summaries := t.effects.written.published.summaries
+	summaries := t.effects.written.published.summaries.List
 	refusal := checkOmittedOperations(summaries)
 	if refusal == nil && len(summaries) > 0 && t.schemaChanges != nil {
 		if _, err := t.GetCatalog(ctx); err != nil {
 			return err
 		}
 		for index := 0; index < len(summaries) && refusal == nil; index++ {
-			refusal = checkFinalDefinition(summaries[index], t.committedSchema, t.schema)
+			refusal = checkFinalDefinition(&summaries[index], t.committedSchema, t.schema)
 		}
 	}
 	if refusal == nil {
@@ -63,43 +57,46 @@ func newPublishedRows() *publishedRows {
 }
 
 // add fails if no later operation can correct the difference that an omitted one makes.
-func (r *publishedRows) add(summary *mutation.Summary, member catalog.Membership, operation catalog.Operation) error {
-	table, isPublished := summary.Definition.Table, slices.Contains(member.Operations, operation)
-	newRefusal := func() error {
+func (r *publishedRows) add(summary *mutation.Summary, member catalog.Membership) error {
+	table := summary.Definition.Table
+	isPublished := func(operation catalog.Operation) bool { return slices.Contains(member.Operations, operation) }
+	newRefusal := func(operation catalog.Operation) error {
 		return ddl.NewNetEffectError(fmt.Sprintf("changing a row of table %q twice in one transaction", table.Name),
 			fmt.Sprintf("Publication %q omits the later %s, and cannot send the earlier change without it.", member.PublicationName, operation))
 	}
-	switch {
-	case isPublished && operation == catalog.PublishTruncate:
+	if slices.Contains(summary.Operations, catalog.PublishTruncate) {
+		if r.isChanged && !isPublished(catalog.PublishTruncate) {
+			return newRefusal(catalog.PublishTruncate)
+		}
 		*r = *newPublishedRows()
-	case isPublished:
-		r.isChanged = true
-		for _, keyHash := range summary.KeyHashes[operation] {
-			r.changedKeys[keyHash] = operation != catalog.PublishDelete
+		return nil
+	}
+	r.isChanged = r.isChanged || slices.ContainsFunc(summary.Operations, isPublished)
+	for _, change := range summary.RowChanges {
+		switch operation := summary.Operations[change.OperationIndex]; {
+		case isPublished(operation):
+			r.changedKeys[change.KeyHash] = operation != catalog.PublishDelete
 			// With another identity, a subscriber that lacks an update may not find the row.
 			if operation == catalog.PublishDelete && table.ReplicaIdentity == catalog.ReplicaIdentityDefault {
-				delete(r.overwrittenKeys, keyHash)
+				delete(r.overwrittenKeys, change.KeyHash)
 			}
-		}
-	case operation == catalog.PublishInsert:
-	case r.isChanged && (operation == catalog.PublishTruncate || summary.OmitsKeys):
-		return newRefusal()
-	default:
-		previousCount := len(r.overwrittenKeys)
-		for _, keyHash := range summary.KeyHashes[operation] {
-			if r.changedKeys[keyHash] {
-				r.overwrittenKeys[keyHash] = true
+		case operation != catalog.PublishInsert && r.changedKeys[change.KeyHash]:
+			if len(r.overwrittenKeys) == 0 {
+				r.refusal = newRefusal(operation)
 			}
+			r.overwrittenKeys[change.KeyHash] = true
 		}
-		if len(r.overwrittenKeys) > previousCount {
-			r.refusal = newRefusal()
+	}
+	for _, operation := range summary.UnrecordedOperations {
+		if r.isChanged && operation != catalog.PublishInsert && !isPublished(operation) {
+			return newRefusal(operation)
 		}
 	}
 	return nil
 }
 
 // checkOmittedOperations fails if an operation that a publication omits has undone or replaced one that it has, unless a published one removes that row.
-func checkOmittedOperations(summaries []*mutation.Summary) error {
+func checkOmittedOperations(summaries []mutation.Summary) error {
 	type publishedTable struct {
 		publicationName string
 		tableID         uint32
@@ -117,10 +114,8 @@ func checkOmittedOperations(summaries []*mutation.Summary) error {
 			if rowsByTable[key] == nil {
 				rowsByTable[key] = newPublishedRows()
 			}
-			for _, operation := range summary.Operations {
-				if err := rowsByTable[key].add(summary, member, operation); err != nil {
-					return err
-				}
+			if err := rowsByTable[key].add(&summary, member); err != nil {
+				return err
 			}
 		}
 	}
