@@ -319,3 +319,26 @@ func TestLatestRestoreWithoutABaseNamesTheOrdinaryBackup(t *testing.T) {
 		require.Contains(a.t, sqlerror.Convert(err).Hint, "--backup 000001-")
 	})
 }
+
+func TestArchiveThatCannotBeWrittenExpires(t *testing.T) {
+	runArchiveTest(t, 10*time.Second, func(a *archiveTest) {
+		listBases := func() []string {
+			paths, err := filepath.Glob(filepath.Join(a.location, "continuous/bases/*/base"))
+			require.NoError(a.t, err)
+			return paths
+		}
+		time.Sleep(13 * time.Second)
+		a.query(fmt.Sprintf("CALL ordex_start_continuous_backup('%s', '24h')", a.location))
+		// A file in place of this directory fails every log file with a part.
+		dataPath := filepath.Join(a.location, "continuous/data")
+		require.NoError(a.t, os.RemoveAll(dataPath))
+		require.NoError(a.t, os.WriteFile(dataPath, nil, 0o600))
+		a.query("CREATE TABLE digests AS SELECT md5(n::text) FROM generate_series(1, 5000) n")
+		time.Sleep(5 * time.Second)
+		oldestBase := listBases()[0]
+		_, _ = a.send(fmt.Sprintf("CALL ordex_start_continuous_backup('%s', '1s')", a.location)) // It reports the problem.
+		time.Sleep(30 * time.Second)
+		require.NotContains(a.t, listBases(), oldestBase)
+		require.NotEmpty(a.t, listBases())
+	})
+}

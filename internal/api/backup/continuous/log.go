@@ -2,8 +2,8 @@ package continuous
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/klauspost/compress/s2"
@@ -86,9 +86,15 @@ func (a *Archive) NewLogWriter(ctx context.Context, file *LogFile) *LogWriter {
 	return w
 }
 
-// NewDataName returns an unused name that expires with the log file.
-func (w *LogWriter) NewDataName() string {
-	return fmt.Sprintf("%s-%016x", getShardedName(dataDirectory, w.File.Progress.LogNumber), rand.Uint64())
+// getDataName returns a name that expires with the log file. It depends only on content, so a repeated attempt leaves no second copy.
+func (w *LogWriter) getDataName(content []byte) string {
+	digest := sha256.Sum256(content)
+	return fmt.Sprintf("%s-%x", getShardedName(dataDirectory, w.File.Progress.LogNumber), digest[:16])
+}
+
+// GetExportDirectory returns the directory for the exports of the indexes that become readable at timestamp.
+func (w *LogWriter) GetExportDirectory(timestamp uint64) string {
+	return w.getDataName(fmt.Appendf(nil, "export %d %d", w.File.Progress.StreamId, timestamp))
 }
 
 // AddRecord copies the next record.
@@ -108,7 +114,7 @@ func (w *LogWriter) takeBlock() *Block {
 }
 
 func (w *LogWriter) startUpload(block *Block) {
-	name := w.NewDataName()
+	name := w.getDataName(block.Records)
 	w.File.PartNames = append(w.File.PartNames, name)
 	w.uploads.Go(func() error {
 		_, err := w.archive.writeFile(w.uploadContext, w.archive.files.Write, name, block)

@@ -82,6 +82,9 @@ func (m *Manager) runArchiver(ctx context.Context, slot changelog.Slot, observed
 			startTime := time.Now()
 			if err = a.writeLogUntilCurrent(taskContext); err == nil && isFirst {
 				tasks.Go(func() error { return a.maintainBases(taskContext) })
+			} else if isFirst && !sqlerror.HasCode(err, pgerrcode.ObjectInUse) {
+				// The location may be full. The log's error is the one to report.
+				_ = a.deleteExpiredFiles(taskContext)
 			}
 			if err == nil {
 				err = wait.Sleep(taskContext, logInterval-time.Since(startTime))
@@ -252,7 +255,7 @@ func (a *archiver) exportNewIndexes(ctx context.Context, writer *continuous.LogW
 		return err
 	}
 	for _, publication := range file.Interval.Publications {
-		export, err := a.exportIndexes(ctx, writer.NewDataName(), publication.IndexIds, publication.Timestamp)
+		export, err := a.exportIndexes(ctx, writer.GetExportDirectory(publication.Timestamp), publication.IndexIds, publication.Timestamp)
 		if err != nil {
 			return err
 		}

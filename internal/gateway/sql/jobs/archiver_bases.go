@@ -87,6 +87,17 @@ func (a *archiver) takeNextBase(ctx context.Context) error {
 	return err
 }
 
+// deleteExpiredFiles is for an archiver that has not started maintainBases. A start that fails deletes nothing.
+func (a *archiver) deleteExpiredFiles(ctx context.Context) error {
+	bases, _, err := a.archive.ListBases(ctx)
+	latest, definition := a.getProgress()
+	oldest := continuous.FindOldestNeededBase(bases, latest, definition.Retention)
+	if err != nil || oldest == nil || bases[len(bases)-1].Progress.StreamId != latest.StreamId {
+		return err
+	}
+	return a.archive.RemoveBefore(ctx, oldest)
+}
+
 // isDamaged reports whether base or its log has a missing or damaged file. An inaccessible location is a problem that the writer of the log reports.
 func (a *archiver) isDamaged(ctx context.Context, base *continuous.Base, lastLogNumber uint64) bool {
 	damage := a.archive.Verify(ctx, base, lastLogNumber)
