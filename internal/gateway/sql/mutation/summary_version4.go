@@ -18,7 +18,7 @@ type Summary struct {
 	ChangesKey bool
 	// RowChanges are in order. They are only recorded if a publication omits updates or deletions.
 	RowChanges []RowChange
-	// UnrecordedOperations are those of the changes that follow RowChanges, beyond the limit of the transaction.
+	// UnrecordedOperations follow RowChanges, beyond the limit of the transaction. They have the first and the last use of each operation, in order.
 	UnrecordedOperations []catalog.Operation
 	recordsRows          bool
 }
@@ -103,7 +103,13 @@ func (s *Summaries) addKey(summary *Summary, operation catalog.Operation, key []
 	if s.keyHashCount < maxKeyHashCount {
 		s.keyHashCount++
 		summary.RowChanges = append(summary.RowChanges, RowChange{maphash.Bytes(keyHashSeed, key), uint8(slices.Index(summary.Operations, operation))})
-	} else if !slices.Contains(summary.UnrecordedOperations, operation) {
-		summary.UnrecordedOperations = append(summary.UnrecordedOperations, operation)
+		return
 	}
+	operations := summary.UnrecordedOperations
+	if len(operations) > 0 && operations[len(operations)-1] == operation {
+		return
+	}
+	first := slices.Index(operations, operation)
+	later := slices.DeleteFunc(slices.Clone(operations[first+1:]), func(other catalog.Operation) bool { return other == operation })
+	summary.UnrecordedOperations = slices.Concat(operations[:first+1], later, []catalog.Operation{operation})
 }

@@ -25,6 +25,12 @@ func TestSummariesShareTheLimitOfKeyHashes(t *testing.T) {
 	require.Empty(t, summaries.List[0].UnrecordedOperations)
 	require.Equal(t, []catalog.Operation{catalog.PublishInsert}, summaries.List[1].UnrecordedOperations)
 	require.Len(t, summaries.List[1].RowChanges, 1)
+	for range 10 {
+		summaries.addKey(&summaries.List[1], catalog.PublishDelete, nil)
+		summaries.addKey(&summaries.List[1], catalog.PublishInsert, nil)
+	}
+	expected := []catalog.Operation{catalog.PublishInsert, catalog.PublishDelete, catalog.PublishDelete, catalog.PublishInsert}
+	require.Equal(t, expected, summaries.List[1].UnrecordedOperations)
 }
 
 func TestStatementsShareTheSummaryOfTheirTable(t *testing.T) {

@@ -71,11 +71,10 @@ func (r *publishedRows) add(summary *mutation.Summary, member catalog.Membership
 		*r = *newPublishedRows()
 		return nil
 	}
-	r.isChanged = r.isChanged || slices.ContainsFunc(summary.Operations, isPublished)
 	for _, change := range summary.RowChanges {
 		switch operation := summary.Operations[change.OperationIndex]; {
 		case isPublished(operation):
-			r.changedKeys[change.KeyHash] = operation != catalog.PublishDelete
+			r.isChanged, r.changedKeys[change.KeyHash] = true, operation != catalog.PublishDelete
 			// With another identity, a subscriber that lacks an update may not find the row.
 			if operation == catalog.PublishDelete && table.ReplicaIdentity == catalog.ReplicaIdentityDefault {
 				delete(r.overwrittenKeys, change.KeyHash)
@@ -88,10 +87,13 @@ func (r *publishedRows) add(summary *mutation.Summary, member catalog.Membership
 		}
 	}
 	for _, operation := range summary.UnrecordedOperations {
-		if r.isChanged && operation != catalog.PublishInsert && !isPublished(operation) {
+		if isPublished(operation) {
+			r.isChanged = true
+		} else if r.isChanged && operation != catalog.PublishInsert {
 			return newRefusal(operation)
 		}
 	}
+	r.isChanged = r.isChanged || slices.ContainsFunc(summary.Operations, isPublished)
 	return nil
 }
 

@@ -11,12 +11,13 @@ import (
 
 func TestOmittedKeysCountAsAnyRow(t *testing.T) {
 	definition := catalog.PublishedDefinition{Table: &catalog.Table{}, Memberships: []catalog.Membership{{Operations: []catalog.Operation{catalog.PublishInsert}}}}
-	newSummary := func(operation catalog.Operation, keyHashes ...uint64) *mutation.Summary {
-		return &mutation.Summary{
-			Definition: definition, Operations: []catalog.Operation{operation},
-			KeyHashes: map[catalog.Operation][]uint64{operation: keyHashes}, OmitsKeys: len(keyHashes) == 0,
-		}
+	check := func(rowChanges []mutation.RowChange, unrecordedOperations ...catalog.Operation) error {
+		return checkOmittedOperations([]mutation.Summary{{
+			Definition: definition, Operations: []catalog.Operation{catalog.PublishInsert, catalog.PublishDelete},
+			RowChanges: rowChanges, UnrecordedOperations: unrecordedOperations,
+		}})
 	}
-	require.NoError(t, checkOmittedOperations([]*mutation.Summary{newSummary(catalog.PublishDelete), newSummary(catalog.PublishInsert)}))
-	require.Error(t, checkOmittedOperations([]*mutation.Summary{newSummary(catalog.PublishInsert, 1), newSummary(catalog.PublishDelete)}))
+	require.NoError(t, check(nil, catalog.PublishDelete, catalog.PublishInsert))
+	require.Error(t, check([]mutation.RowChange{{KeyHash: 1}}, catalog.PublishDelete))
+	require.Error(t, check(nil, catalog.PublishDelete, catalog.PublishInsert, catalog.PublishDelete))
 }
