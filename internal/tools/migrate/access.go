@@ -220,20 +220,26 @@ func (p *prober) createRoles(ctx context.Context, roles []*roleObject) {
 	}
 }
 
-// reportKeptPassword is for a role that exists in the target, whose password is not readable there. That can be a former one of the source,
+// hasOtherVerifierQuery takes a role and a verifier, and tells whether the role can log in to the target with another. Only its dump shows that.
+const hasOtherVerifierQuery = `SELECT EXISTS (SELECT FROM ordex_dump_statements WHERE starts_with(statement, 'CREATE ROLE ' || $1::text::regrole::text || ' LOGIN ')
+	AND strpos(statement, ' PASSWORD ''') > 0 AND strpos(statement, $2::text) = 0)`
+
+// reportKeptPassword is for a role that exists in the target. Another password there can be a former one of the source,
 // since a cancel of release 0.4 left its roles without a record. The user must set a password that the source has as an MD5 verifier.
 func (p *prober) reportKeptPassword(ctx context.Context, role *roleObject) {
 	if role.Verifier == "" || role.Name == p.target.Config().User || p.err != nil {
 		return
 	}
-	var canLogIn bool
-	canLogIn, p.err = queryValue[bool](ctx, p.target, "SELECT rolcanlogin FROM pg_roles WHERE oid::regrole::text = $1", role.Name)
-	severity := SeverityNote
-	if canLogIn && !strings.HasPrefix(role.Verifier, "md5") {
-		severity = SeverityUnsupported
+	hasOtherVerifier := false
+	if !strings.HasPrefix(role.Verifier, "md5") {
+		hasOtherVerifier, p.err = queryValue[bool](ctx, p.target, hasOtherVerifierQuery, role.Name, role.Verifier)
 	}
-	p.addFinding(severity, role.String(), "it exists in Ordex, and keeps its password, which may be one that the source refuses",
-		"Drop it in Ordex to get the password of the source. Otherwise run ALTER ROLE ... PASSWORD there.")
+	if hasOtherVerifier {
+		p.addFinding(SeverityUnsupported, role.String(), "it exists in Ordex, and keeps its password, which may be one that the source refuses",
+			"Drop it in Ordex, or run ALTER ROLE ... PASSWORD there with its rolpassword from the source's pg_authid.")
+	} else {
+		p.addFinding(SeverityNote, role.String(), "it exists in Ordex, and keeps its password", "Drop it in Ordex to get the password of the source.")
+	}
 }
 
 // revokePrivileges takes from PUBLIC and the source's roles what they have on o without a grant of the source: by the

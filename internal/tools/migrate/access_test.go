@@ -189,3 +189,17 @@ func TestExistingRoleWithOwnPasswordIsUnsupported(t *testing.T) {
 	require.Subset(t, f.listFindings(), []string{`unsupported: role "the app"`, "note: role author", "note: role clerk"})
 	require.ErrorContains(t, Start(f.ctx, f.options, false), "unsupported objects: 1")
 }
+
+func TestExistingRoleWithoutOtherPasswordIsAccepted(t *testing.T) {
+	f := newFixture(t, smallSchema+`; CREATE ROLE "the app" LOGIN PASSWORD 'secret'; CREATE ROLE author LOGIN PASSWORD 'secret'; CREATE ROLE "json" LOGIN PASSWORD 'secret'`)
+	f.target.MustRun(`CREATE ROLE "the app" LOGIN; CREATE ROLE author LOGIN; CREATE ROLE "json" LOGIN PASSWORD 'former'`)
+	require.Contains(t, strings.ReplaceAll(fmt.Sprint(f.listFindings()), `"`, ""), "unsupported: role json")
+	for _, name := range []string{"the app", "json"} {
+		verifier := f.source.MustRun("SELECT rolpassword FROM pg_authid WHERE rolname = '" + name + "'")
+		f.target.MustRun(`ALTER ROLE "` + name + `" PASSWORD '` + verifier + "'")
+	}
+	findings, err := Check(f.ctx, f.options)
+	require.NoError(t, err)
+	require.NoError(t, CheckFindings(findings, false), findings)
+	require.Subset(t, f.listFindings(), []string{`note: role "the app"`, "note: role author"})
+}

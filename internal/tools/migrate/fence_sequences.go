@@ -92,11 +92,17 @@ func (d sequenceDefinition) planFence(lastValue int64) (options string, original
 	}
 	// Any other continues beyond its own range, also after TRUNCATE ... RESTART IDENTITY.
 	typeMax, isAscending := int64(math.MaxInt64)>>(64-8*d.SizeBytes), d.Increment > 0
+	if !d.IsNeeded && d.SizeBytes < 8 {
+		// It then cycles at each step, instead of using up the few values beyond its range.
+		options, originals.increment = fmt.Sprint("INCREMENT ", getExtremeIncrement(isAscending), " "), &d.Increment
+	}
 	switch typeMin := -typeMax - 1; {
 	case isAscending && d.Min > typeMin/2:
-		return fmt.Sprintf("MINVALUE %d START %[1]d", typeMin), sequenceOptions{min: &d.Min, start: &d.Start}, sequenceValue{lastValue: typeMin}
+		originals.min, originals.start = &d.Min, &d.Start
+		return options + fmt.Sprintf("MINVALUE %d START %[1]d", typeMin), originals, sequenceValue{lastValue: typeMin}
 	case !isAscending && d.Max < typeMax/2:
-		return fmt.Sprintf("MAXVALUE %d START %[1]d", typeMax), sequenceOptions{max: &d.Max, start: &d.Start}, sequenceValue{lastValue: typeMax}
+		originals.max, originals.start = &d.Max, &d.Start
+		return options + fmt.Sprintf("MAXVALUE %d START %[1]d", typeMax), originals, sequenceValue{lastValue: typeMax}
 	}
 	// Its type has no unused range. It is exhausted at its last value, to which both a restart and a cycle then return.
 	finalValue := d.Min
@@ -154,11 +160,13 @@ func (s *session) fenceSequences(ctx context.Context) error {
 	if err != nil || len(indexes) == 0 {
 		return err
 	}
-	statements := fmt.Sprintf(createSequenceFence+createDropProcedure, fenceName, s.getFenceName())
+	setRole, createRestoration := "", createDropProcedure
+	if s.source.PgConn().ParameterStatus("is_superuser") == "on" {
+		setRole, createRestoration = useBootstrapRole, createRestoringTriggers
+	}
+	statements := setRole + fmt.Sprintf(createSequenceFence+createRestoration, fenceName, s.getFenceName())
 	if hasFence {
-		statements = "ALTER TABLE " + fenceName + ".originals SET UNLOGGED"
-	} else if s.source.PgConn().ParameterStatus("is_superuser") == "on" {
-		statements = useBootstrapRole + fmt.Sprintf(createSequenceFence+createRestoringTriggers, fenceName, s.getFenceName())
+		statements = setRole + "ALTER TABLE " + fenceName + ".originals SET UNLOGGED"
 	}
 	err = pgx.BeginFunc(ctx, s.source, func(pgx.Tx) error {
 		if err := executeStatement(ctx, s.source, statements); err != nil {

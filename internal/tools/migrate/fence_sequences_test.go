@@ -97,6 +97,29 @@ func TestSequencesAreRestoredWithDropOfMigrationRole(t *testing.T) {
 	f.source.Expect("SELECT nextval('items_id_seq'), nextval('invoices'), (SELECT count(*) FROM pg_event_trigger)", "2|2|0")
 }
 
+func TestLaterSequenceIsRestoredWithDropOfMigrationRole(t *testing.T) {
+	f := newFixture(t, sequenceSchema+"CREATE ROLE migrator SUPERUSER")
+	f.source.MustRun("ALTER DATABASE postgres SET role = migrator")
+	f.startFollowing()
+	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+	f.runInBoth("CREATE SEQUENCE receipts")
+	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+	f.source.Expect("SELECT nextval('receipts')", "ERROR 2200H")
+	f.source.MustRun("DROP OWNED BY migrator CASCADE")
+	f.source.Expect("SELECT nextval('items_id_seq'), nextval('receipts'), (SELECT count(*) FROM pg_event_trigger)", "2|1|0")
+}
+
+func TestCyclingSequenceNeverReachesItsRange(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE items (id int PRIMARY KEY); CREATE SEQUENCE tickets AS smallint INCREMENT 10 CYCLE; CREATE SEQUENCE batches AS int INCREMENT 1000000 CYCLE;
+		CREATE SEQUENCE countdown AS smallint INCREMENT -10 CYCLE; CREATE SEQUENCE pages INCREMENT 5 CYCLE; CREATE SEQUENCE shards AS int INCREMENT 2 CYCLE`)
+	f.cutOverWithFailback()
+	f.runInBoth("ALTER SEQUENCE shards AS bigint")
+	f.source.Expect("SELECT max(nextval('tickets')) < 0, max(nextval('batches')) < 0, min(nextval('countdown')) > 0, max(nextval('pages')) < 0 FROM generate_series(1, 4000)", "t|t|t|t")
+	require.NoError(t, Failback(f.ctx, f.options, 0))
+	f.assertEqualResults(sequenceOptionsQuery)
+	f.source.Expect("SELECT nextval('tickets'), nextval('batches'), nextval('countdown'), nextval('pages'), nextval('shards')", "1|1|-1|1|1")
+}
+
 func TestCutoverAndFailbackPublishNoTableOfTheirOwn(t *testing.T) {
 	f := newFixture(t, sequenceSchema+"CREATE TABLE amounts (amount numeric); INSERT INTO amounts VALUES (1.0), (1.00); CREATE PUBLICATION everything FOR ALL TABLES")
 	f.source.MustRun("SELECT pg_create_logical_replication_slot('replica', 'pgoutput')")
