@@ -44,7 +44,7 @@ func (c *collector) collect(ctx context.Context, now time.Time) error {
 	oldestPin, _ := l.gateways.getOldestPin(now)
 	expired := c.history.getTimestampAt(now.Add(-l.config.MaxSnapshotAge))
 	command := &metapb.CollectGarbageCommand{
-		GcWatermark:    max(expired, min(oldestPin, l.machine.GetPublicationPin(), c.history.getTimestampAt(now.Add(-l.config.GCDelay)))),
+		GcWatermark:    max(expired, min(oldestPin, l.machine.GetPublicationPin(l.listLostGroups()...), c.history.getTimestampAt(now.Add(-l.config.GCDelay)))),
 		Resolutions:    c.findResolutions(l.machine.ListUnresolvedGroups(), l.stores.getGroupReport),
 		MaxRecordCount: maxRecordsPerEntry,
 	}

@@ -231,16 +231,21 @@ func (l *leader) updateStores(ctx context.Context, now time.Time) error {
 	return l.propose(ctx, metapb.MethodSetMembership, removal, nil)
 }
 
-// dropLostGroups drops the lost groups that own no keys. They would keep commit records and moves forever.
-func (l *leader) dropLostGroups(ctx context.Context, _ time.Time) error {
+// listLostGroups returns none if all are lost, since the last group cannot be dropped.
+func (l *leader) listLostGroups() []*feed.Group {
 	groups := l.machine.GetView().Topology.ListGroups()
 	lost := slices.DeleteFunc(slices.Clone(groups), func(group *feed.Group) bool {
 		return !group.IsUnavailable || !l.supervisor.GetGroupStatus(group.Id).IsLost
 	})
-	if len(lost) == 0 || len(lost) == len(groups) {
+	if len(lost) == len(groups) {
 		return nil
 	}
-	records := l.machine.BuildDroppedRecords(lost)
+	return lost
+}
+
+// dropLostGroups drops the lost groups that own no keys. They would keep commit records and moves forever.
+func (l *leader) dropLostGroups(ctx context.Context, _ time.Time) error {
+	records := l.machine.BuildDroppedRecords(l.listLostGroups())
 	if len(records) == 0 {
 		return nil
 	}

@@ -118,11 +118,19 @@ func (s *state) expirePublications() {
 }
 
 // GetPublicationPin returns the timestamp of the oldest publication that a slot needs, or math.MaxUint64.
-func (m *Machine) GetPublicationPin() uint64 {
+// A slot that waits for one of lostGroups, whose tables have all been dropped, pins nothing: that group goes only once the watermark passes the drop.
+func (m *Machine) GetPublicationPin(lostGroups ...*feed.Group) uint64 {
+	abandoned := m.selectUnusedGroups(lostGroups, math.MaxUint64)
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
+	var lastLostCommit uint64
+	for _, group := range abandoned {
+		if progress := m.state.groupProgress[group.Id]; progress != nil {
+			lastLostCommit = max(lastLostCommit, progress.lastCommit)
+		}
+	}
 	for _, publication := range m.state.changeLog.Publications {
-		if slices.ContainsFunc(m.state.changeLog.Slots, func(slot *metapb.Slot) bool { return slot.NeedsSnapshot(publication) }) {
+		if slices.ContainsFunc(m.state.changeLog.Slots, func(slot *metapb.Slot) bool { return slot.Cursor >= lastLostCommit && slot.NeedsSnapshot(publication) }) {
 			return publication.Timestamp
 		}
 	}

@@ -103,6 +103,25 @@ func TestPublicationIsPinnedUntilItIsRead(t *testing.T) {
 	}
 }
 
+func TestSlotThatWaitsForAnAbandonedGroupPinsNothing(t *testing.T) {
+	d := startSlot(t)
+	lost := d.GetView().Topology.ListGroups()[1]
+	d.CreateTable(1, 10)
+	d.Commit(&metapb.Commit{Positions: []*metapb.Position{{GroupId: lost.Id, Term: statetest.Term, Index: 5}}})
+	lastLostCommit := d.GetView().Timestamp
+	d.Run(metapb.MethodBeginJob, &metapb.BeginJobRequest{Job: &metapb.Job{State: metapb.JobState_JOB_STATE_SAMPLING, IndexIds: []uint32{7}}}, nil)
+	d.Run(metapb.MethodUpdateJob, &metapb.UpdateJobRequest{JobId: 1, State: metapb.JobState_JOB_STATE_BUILDING}, nil)
+	commit := &metapb.Commit{Transaction: d.Begin(), CatalogChange: statetest.NewTableChange(7)}
+	d.Run(metapb.MethodUpdateJob, &metapb.UpdateJobRequest{JobId: 1, State: metapb.JobState_JOB_STATE_SUCCEEDED, Commit: commit}, nil)
+	require.NotContains(t, d.ListOwners(7), lost.Id)
+	publicationTimestamp := d.GetView().Catalog.Version
+	require.Equal(t, publicationTimestamp, d.GetPublicationPin(lost), "the group may return with its table")
+	d.DropTable(1)
+	require.EqualValues(t, uint64(math.MaxUint64), d.GetPublicationPin(lost))
+	d.editSlot(metapb.SlotAction_SLOT_ACTION_UPDATE, lastLostCommit)
+	require.Equal(t, publicationTimestamp, d.GetPublicationPin(lost))
+}
+
 func TestLaggingSlotIsInvalidatedExplicitly(t *testing.T) {
 	for expectedProblem, removeChanges := range map[string]func(slotDriver){
 		"erased": func(d slotDriver) {

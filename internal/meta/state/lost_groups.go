@@ -33,10 +33,22 @@ func findUsedGroups(view *feed.View, droppedIndexes map[uint32]uint64) map[uint3
 
 // BuildDroppedRecords returns the records that drop those of groups that own no readable key.
 func (m *Machine) BuildDroppedRecords(groups []*feed.Group) (records []*replicationpb.GroupRecord) {
+	for _, group := range m.selectUnusedGroups(groups, 0) {
+		records = append(records, NewDroppedRecord(group.Id, group.Version+1))
+	}
+	return records
+}
+
+// selectUnusedGroups returns those of groups that own no readable key once the GC watermark is at least minWatermark.
+func (m *Machine) selectUnusedGroups(groups []*feed.Group, minWatermark uint64) []*feed.Group {
+	if len(groups) == 0 {
+		return nil
+	}
 	m.mutex.RLock()
 	view, droppedIndexes := m.state.view, maps.Clone(m.state.droppedIndexes)
 	searchedIDs := slices.Clone(m.state.recovery.SearchedGroupIds)
 	m.mutex.RUnlock()
+	view.GCWatermark = max(view.GCWatermark, minWatermark)
 	isUsed := findUsedGroups(&view, droppedIndexes)
 	// A lost move can have brought the keys of one searched group to any other.
 	if slices.ContainsFunc(searchedIDs, func(groupID uint32) bool { return isUsed[groupID] }) {
@@ -44,12 +56,7 @@ func (m *Machine) BuildDroppedRecords(groups []*feed.Group) (records []*replicat
 			isUsed[groupID] = true
 		}
 	}
-	for _, group := range groups {
-		if !isUsed[group.Id] {
-			records = append(records, NewDroppedRecord(group.Id, group.Version+1))
-		}
-	}
-	return records
+	return slices.DeleteFunc(slices.Clone(groups), func(group *feed.Group) bool { return isUsed[group.Id] })
 }
 
 // checkDroppedGroups keeps a lost group while it has keys, which must give errors and never empty results.
