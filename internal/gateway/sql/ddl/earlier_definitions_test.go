@@ -1,6 +1,7 @@
 package ddl_test
 
 import (
+	"fmt"
 	"testing"
 
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
@@ -29,4 +30,14 @@ func TestDumpThatRestartsAboveTheMaximumExhaustsTheSequence(t *testing.T) {
 	client.MustRun("SET LOCAL ordex.dump_mode = on; " + restart)
 	client.Expect("INSERT INTO customers DEFAULT VALUES", "ERROR 2200H")
 	client.Expect("SELECT last_value, is_called FROM customers_id_seq", "32767|t")
+}
+
+func TestDumpedViewNearTheLimitOfQueriesIsCreated(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	client.MustRun("CREATE TABLE numbers AS SELECT 5 AS value; CREATE VIEW level_0 AS SELECT value FROM numbers; SET ordex.dump_mode = on")
+	for level := range 8 {
+		client.MustRun(fmt.Sprintf("CREATE VIEW level_%d AS SELECT * FROM level_%d UNION SELECT * FROM level_%[2]d", level+1, level))
+	}
+	client.Expect("TABLE level_8", "5")
 }

@@ -95,6 +95,8 @@ type binder struct {
 	queryCount, expressionCount, totalHeight int
 	// viewDepth sums the heights of the views that are being bound, each inside the last.
 	viewDepth int
+	// trialSlotCount counts the slots of discarded bindings, to which no limit applies.
+	trialSlotCount int
 }
 
 type origin struct {
@@ -116,7 +118,7 @@ func newBinder(schema *catalog.Catalog, options Options) *binder {
 }
 
 func (b *binder) checkComplexity() error {
-	if b.queryCount > maxQueryCount || len(b.slots.Names) > maxSlotCount || b.expressionCount > maxExpressionCount {
+	if b.queryCount > maxQueryCount || len(b.slots.Names)-b.trialSlotCount > maxSlotCount || b.expressionCount > maxExpressionCount {
 		return sqlerror.Newf(pgerrcode.StatementTooComplex,
 			"statement expands to more than %d queries, %d columns or %d expressions", maxQueryCount, maxSlotCount, maxExpressionCount)
 	}

@@ -194,10 +194,13 @@ func (b *binder) convertIdentifiersToText(root *pg.Node, bindRoot func(*pg.Node)
 		}
 		return node.GetTypeCast() != nil && types.LookupIdentifier(getLastString(node.GetTypeCast().TypeName.Names)) != types.NoIdentifier
 	}
-	expressionCount := b.expressionCount
-	defer func() { b.nodeTypes, b.expressionCount = nil, expressionCount }()
+	queryCount, expressionCount, totalHeight, slotCount := b.queryCount, b.expressionCount, b.totalHeight, len(b.slots.Names)-b.trialSlotCount
+	defer func() { b.nodeTypes = nil }()
 	isValid := func(query *pg.Node) bool {
-		b.nodeTypes, b.expressionCount = map[*pg.Node]types.Type{}, expressionCount
+		defer func() {
+			b.queryCount, b.expressionCount, b.totalHeight, b.trialSlotCount = queryCount, expressionCount, totalHeight, len(b.slots.Names)-slotCount
+		}()
+		b.nodeTypes = map[*pg.Node]types.Type{}
 		b.trackLiterals(query)
 		return bindRoot(query) == nil && !b.hasUnresolvedImplicitName(query)
 	}
