@@ -15,8 +15,8 @@ type limit struct {
 	query *Query
 	step  *plan.Limit
 	depth int
-	// isCorrelated reports whether the count or the offset depends on a slot.
-	isCorrelated bool
+	// hasVaryingBounds reports that the count or the offset depends on a slot or is volatile, and so is evaluated only once for each group.
+	hasVaryingBounds bool
 	// hasGroup reports whether the counters belong to the current group.
 	hasGroup         bool
 	rowsToSkip       int64
@@ -31,7 +31,7 @@ func (l *limit) open(demand demand) {
 	l.hasGroup, l.needsInputToSkip = false, false
 	l.outputDemand = demand
 	// An error recurs when the group starts.
-	if l.isCorrelated || l.evaluateBounds() != nil {
+	if l.hasVaryingBounds || l.evaluateBounds() != nil {
 		l.input.open(demand.toEstimate())
 		return
 	}

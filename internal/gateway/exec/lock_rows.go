@@ -2,7 +2,9 @@ package exec
 
 import (
 	"cmp"
+	"slices"
 
+	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
 )
@@ -43,7 +45,10 @@ type lockRows struct {
 }
 
 func (q *Query) buildLimit(p *pipeline, input operator, s *stage, step *plan.Limit) operator {
-	result := &limit{input: input, query: q, step: step, depth: s.depth, isCorrelated: len(appendExpressionSlots(nil, step.Count, step.Offset)) > 0}
+	result := &limit{input: input, query: q, step: step, depth: s.depth}
+	result.hasVaryingBounds = slices.ContainsFunc([]expr.Expr{step.Count, step.Offset}, func(bound expr.Expr) bool {
+		return bound != nil && (expr.HasColumn(bound) || expr.IsVolatile(bound))
+	})
 	if step.Locker != nil {
 		locker := &lockRows{
 			input: bufferedInput{operator: input}, limit: result, stage: s, account: q.newAccount(s, memoryForRows),
@@ -182,10 +187,11 @@ func (l *lockRows) lockCandidates() error {
 }
 
 func (l *lockRows) addCandidate() error {
-	if !l.limit.hasGroup && l.candidates.rowCount == 0 {
+	if !l.limit.hasGroup {
 		if err := l.limit.evaluateBounds(); err != nil {
 			return err
 		}
+		l.limit.hasGroup = true
 	}
 	return l.account.reserve(l.limit.query.ctx, l.candidates.appendRow(l.limit.query.row))
 }

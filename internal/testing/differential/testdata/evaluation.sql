@@ -70,3 +70,22 @@ DELETE FROM jobs WHERE id > 10 RETURNING old.id, new.id, id;
 SELECT public.j.id FROM jobs j;
 SELECT count(pg_catalog.pg_class.relname) FROM pg_catalog.pg_class WHERE pg_catalog.pg_class.relname = 'jobs';
 DROP TABLE jobs;
+
+-- A volatile LIMIT or OFFSET is evaluated once for each execution of its query.
+CREATE TABLE agents (id int PRIMARY KEY, price int);
+INSERT INTO agents SELECT i, i * 7 % 100 FROM generate_series(1, 100) i;
+CREATE SEQUENCE turns;
+SELECT id FROM agents ORDER BY id OFFSET nextval('turns') LIMIT 1;
+SELECT id FROM agents ORDER BY price OFFSET 90 - 9 * nextval('turns') LIMIT 1;
+SELECT id FROM agents ORDER BY price LIMIT nextval('turns');
+SELECT id FROM agents ORDER BY price LIMIT nextval('turns') * 0;
+SELECT id FROM agents ORDER BY id LIMIT nextval('turns') FOR UPDATE;
+SELECT i, id FROM generate_series(1, 3) i, LATERAL (SELECT id FROM agents WHERE id > i ORDER BY price OFFSET nextval('turns') LIMIT 1) a ORDER BY 1;
+SELECT i, id FROM generate_series(1, 3) i, LATERAL (SELECT id FROM agents WHERE id > i ORDER BY id OFFSET nextval('turns') LIMIT 1 FOR UPDATE) a ORDER BY 1;
+SELECT i, (SELECT id FROM agents WHERE id > 50 * i ORDER BY id OFFSET nextval('turns') LIMIT 1) FROM generate_series(1, 3) i ORDER BY 1;
+SELECT (SELECT id FROM agents ORDER BY price OFFSET nextval('turns') LIMIT 1) FROM generate_series(1, 3);
+SELECT id FROM agents UNION ALL SELECT price FROM agents ORDER BY 1 OFFSET nextval('turns') LIMIT 1;
+SELECT nextval('turns');
+SELECT count(*) FROM generate_series(1, 30) i, LATERAL (SELECT id FROM agents WHERE price > -i ORDER BY price OFFSET floor(random() * 100) LIMIT 1) a;
+DROP TABLE agents;
+DROP SEQUENCE turns;

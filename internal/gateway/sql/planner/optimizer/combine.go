@@ -214,7 +214,7 @@ func isNearlyUnique(table *logical.Table, keys []expr.Expr) bool {
 
 // pushTopN lets the stores drop entries if steps end with a Lookup of spans, perhaps a projection, and a sort.
 func (e *emitter) pushTopN(steps []plan.Step, limit *plan.Limit) {
-	if len(steps) < 2 || limit.Count == nil || limit.Locker != nil {
+	if len(steps) < 2 || limit.Count == nil || limit.Locker != nil || logical.IsVolatile(limit.Count, limit.Offset) {
 		return
 	}
 	sort, ok := steps[len(steps)-1].(*plan.Sort)
