@@ -40,6 +40,12 @@ func (f fallbackExpansion) next(isRequired bool) (event, error) {
 		return e, err
 	}
 	f.stop()
+	// Only the first branch has started, and its shared results would keep their memory until the query ends.
+	for _, state := range q.states {
+		if result, isShared := state.(*sharedResult); isShared {
+			result.close()
+		}
+	}
 	clearWrittenSlots(q.row, f.stage.branches[0])
 	f.inputRow.restore(q.row)
 	f.startBranch(1, 0)

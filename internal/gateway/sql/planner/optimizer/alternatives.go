@@ -253,15 +253,22 @@ func (p *pipeline) emitAlternatives(best *queryPlan) {
 		return !expr.HasColumn(condition) || logical.GetInputSlots(condition).Intersects(written)
 	}))
 	step := &plan.Alternatives{ScannedKeyCounts: map[int]int{}}
+	// unavoidableValues ends with those of the branch with the fewest skip scans, to which the others give way if they are short of memory.
+	earlierValues, unavoidableValues := slices.Clip(p.subqueryValues), []*columnValues(nil)
 	for index, competitor := range append([]*queryPlan{best}, best.alternatives...) {
 		if table := competitor.findBlockingScan(); table != nil && isKnownLarge(table) {
 			step.ScannedKeyCounts[index] = int(estimateRowCount(table))
 		}
 		branch := p.newBranch(best)
 		branch.isCompetitor = index > 0
+		p.subqueryValues = earlierValues
 		branch.emitPlan(competitor)
 		step.Branches = append(step.Branches, branch.finish())
+		if index == 0 || len(p.subqueryValues) < len(unavoidableValues) {
+			unavoidableValues = p.subqueryValues
+		}
 	}
+	p.subqueryValues = unavoidableValues
 	p.steps = append(p.steps, step)
 	p.setRowCount(p.rowCount * best.rowCount)
 }

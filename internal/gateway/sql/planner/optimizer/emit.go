@@ -23,6 +23,9 @@ type emitter struct {
 	indexSlots logical.SlotSet
 	// hasSkipScan reports one outside the competing plans that are not preferred.
 	hasSkipScan bool
+	// sharedValues has the skip scans of subqueries, and subqueryValues lists those that no competing plan can avoid.
+	sharedValues   map[*columnValues]*plan.SharedQuery
+	subqueryValues []*columnValues
 	// err is the first error from planning a delayed subquery.
 	err error
 }
@@ -67,6 +70,7 @@ func (o *optimizer) newEmitter() *emitter {
 	return &emitter{
 		optimizer: o, estimates: map[plan.Step]float64{}, delayedSteps: map[int]*delayedStep{}, reads: map[*plan.Lookup]*tableRead{},
 		optional: map[plan.Step]logical.SlotSet{}, sharedQueries: map[*logical.SharedQuery]*plan.SharedQuery{},
+		sharedValues: map[*columnValues]*plan.SharedQuery{},
 	}
 }
 

@@ -32,6 +32,9 @@ type columnValues struct {
 	next            *queryPlan
 	previous, value *expr.Column
 	filters         []expr.Expr
+	// sharedArray is set for a subquery, which may start when the statement can no longer fall back. A shared query then computes
+	// the array into this slot, and the statement reads it first.
+	sharedArray *expr.Column
 }
 
 // findColumnValues returns nil unless the column at position starts an index, and is known to have few values.
@@ -47,7 +50,8 @@ func (g *joinGraph) findColumnValues(table *logical.Table, position int) *column
 	}
 	slots := logical.GetInputSlots(column)
 	filters := slices.DeleteFunc(slices.Clone(g.query.Conditions), func(condition expr.Expr) bool {
-		return !slices.Equal(logical.GetInputSlots(condition), slots) || expr.CanFail(condition) || logical.IsVolatile(condition)
+		// The values may be listed before a call of set_config that precedes the query.
+		return g.changesSetting || !slices.Equal(logical.GetInputSlots(condition), slots) || expr.CanFail(condition) || logical.IsVolatile(condition)
 	})
 	query, renaming := g.slots.Clone(&logical.Query{Relations: []*logical.Relation{{Table: table}}, Conditions: filters})
 	values := &columnValues{
@@ -68,6 +72,9 @@ func (g *joinGraph) findColumnValues(table *logical.Table, position int) *column
 	values.next, err = g.planQuery(query, usage{executionCount: 1, isSkipScan: true})
 	if err != nil || values.next.sort != nil {
 		return nil
+	}
+	if g.query != g.statement {
+		values.sharedArray = g.slots.Add("shared values of "+column.Name, values.array.Type())
 	}
 	g.valuesOfColumn[column.Slot], g.valuesOfArray[values.array.Slot] = values, values
 	return values
@@ -114,15 +121,48 @@ func (p *pipeline) emitColumnValues(values *columnValues) {
 	}
 	p.root.valueArrays.Add(values.array.Slot)
 	p.hasSkipScan = p.hasSkipScan || !p.root.isCompetitor
-	next := p.newRootPipeline()
+	step := &plan.Nested{Kind: plan.Single}
+	if values.sharedArray == nil {
+		step.Steps = p.buildValueSteps(values, values.array)
+	} else {
+		step.Steps = []plan.Step{&plan.SharedScan{Source: p.getSharedValues(values), Slots: []int{values.array.Slot}}}
+		p.subqueryValues = append(p.subqueryValues, values)
+	}
+	p.addInitial(step, logical.GetInputSlots(values.array))
+}
+
+// buildValueSteps returns the steps that compute values into array.
+func (e *emitter) buildValueSteps(values *columnValues, array *expr.Column) []plan.Step {
+	next := e.newRootPipeline()
 	next.emitQuery(values.next)
-	inner := p.newRootPipeline()
+	inner := e.newRootPipeline()
 	inner.add(&plan.Iterate{Steps: next.finish(), Previous: values.previous.Slot, Value: values.value.Slot})
 	inner.add(&plan.Distinct{Keys: []plan.Column{logical.ConvertColumn(values.value)}, PresortedCount: 1})
 	inner.addFilter(values.filters)
 	collect, _ := expr.NewAggregate("array_agg", []expr.Expr{values.value}) // Every column type has an array type.
-	inner.add(&plan.Aggregate{Calls: []plan.AggregateCall{{Function: collect, Slot: values.array.Slot}}})
-	p.addInitial(&plan.Nested{Kind: plan.Single, Steps: inner.steps}, logical.GetInputSlots(values.array))
+	inner.add(&plan.Aggregate{Calls: []plan.AggregateCall{{Function: collect, Slot: array.Slot}}})
+	return inner.steps
+}
+
+func (e *emitter) getSharedValues(values *columnValues) *plan.SharedQuery {
+	source := e.sharedValues[values]
+	if source == nil {
+		source = &plan.SharedQuery{Name: values.array.String(), Outputs: []int{values.sharedArray.Slot}}
+		source.Steps, e.err = e.pruneSteps(e.buildValueSteps(values, values.sharedArray), new(logical.GetInputSlots(values.sharedArray)))
+		e.sharedValues[values] = source
+	}
+	return source
+}
+
+// prependSubqueryValues makes steps start with the skip scans of their subqueries, before any row or volatile call.
+func (e *emitter) prependSubqueryValues(steps []plan.Step) []plan.Step {
+	var initialSteps []plan.Step
+	for i, values := range e.subqueryValues {
+		if slices.Index(e.subqueryValues, values) == i {
+			initialSteps = append(initialSteps, &plan.Nested{Kind: plan.Single, Steps: []plan.Step{&plan.SharedScan{Source: e.sharedValues[values]}}})
+		}
+	}
+	return append(initialSteps, steps...)
 }
 
 // addFallback pairs the steps of a statement with a plan that has no skip scan, if it finds one. A sample misses a long tail of
@@ -141,5 +181,5 @@ func (e *emitter) addFallback(steps []plan.Step, output []int) []plan.Step {
 	if err != nil {
 		return steps
 	}
-	return []plan.Step{&plan.Alternatives{Branches: [][]plan.Step{steps, fallback}, IsFallback: true}}
+	return []plan.Step{&plan.Alternatives{Branches: [][]plan.Step{e.prependSubqueryValues(steps), fallback}, IsFallback: true}}
 }
