@@ -77,17 +77,44 @@ func TestGatewaysOfBothReleasesShareDefinitions(t *testing.T) {
 
 	c.restartInTurn(c.newBinary, slices.Concat(c.Gateways[1:], c.Stores, c.Metas)...)
 	runCommand(t, c.DataDirectory, c.newBinary, "admin", "upgrade", "--data-dir", ".")
-	// The gateways store the bound definitions meanwhile, in one concurrent schema change.
-	if output := clients[0].Run(renameLabels); output != "ALTER TYPE\nALTER TYPE" {
-		require.Contains(t, output, "ERROR 40001")
-		c.waitUntilDefinitionsAreStored()
-		clients[0].MustRun(renameLabels)
-	}
+	clients[0].MustRun(renameLabels)
 	checkSchemas(clients[0], "new")
 	c.waitUntilDefinitionsAreStored()
 	c.restartWithNewBinary()
 	checkSchemas(sqltest.Connect(t, c.DSNs[1]), "new")
 	checkSchemas(restoreIntoNewCluster(t, "--file", writeDump(t, c.newBinary, c.DSNs[0])), "new")
+}
+
+func TestOpenMigrationsSurviveTheStoringOfBoundDefinitions(t *testing.T) {
+	c := startReleasedCluster(t, clustertest.Version3Commit)
+	client := sqltest.Connect(t, c.DSNs[0])
+	client.MustRun(`CREATE TABLE orders (id int PRIMARY KEY CHECK (id > 0)); INSERT INTO orders VALUES (6);
+		CREATE TABLE items (id int PRIMARY KEY CHECK (id > 0)); CREATE VIEW recent AS SELECT id FROM orders WHERE id > 5;
+		CREATE VIEW fixed AS SELECT id FROM orders; CREATE VIEW dropped AS SELECT 1; CREATE VIEW contested AS SELECT 1`)
+	c.restartInTurn(c.newBinary, slices.Concat(c.Gateways, c.Stores, c.Metas)...)
+	beginMigration := func(text string) *sqltest.Client {
+		migration := sqltest.Connect(t, c.DSNs[0])
+		migration.MustRun(text)
+		return migration
+	}
+	rebased := beginMigration("BEGIN; ALTER VIEW recent RENAME TO newest; DROP VIEW dropped")
+	fixed := beginMigration("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM orders")
+	written := beginMigration("BEGIN; COMMENT ON TABLE items IS 'sold'; INSERT INTO items VALUES (1)")
+	outdated := beginMigration("BEGIN; ALTER VIEW contested RENAME TO lost")
+	runCommand(t, c.DataDirectory, c.newBinary, "admin", "upgrade", "--data-dir", ".")
+	c.waitUntilDefinitionsAreStored()
+
+	client = sqltest.Connect(t, c.DSNs[1])
+	client.MustRun("COMMENT ON VIEW contested IS 'kept'")
+	outdated.Expect("COMMIT", "ERROR 40001")
+	rebased.Expect("TABLE newest", "6")
+	fixed.MustRun("ALTER VIEW fixed RENAME TO moved")
+	for _, migration := range []*sqltest.Client{rebased, fixed, written} {
+		migration.Expect("COMMIT", "COMMIT")
+	}
+	client.MustRun("ALTER TABLE orders RENAME TO sales")
+	client.Expect("SELECT *, obj_description('items'::regclass), to_regclass('dropped') IS NULL FROM newest, moved, items", "6|6|1|sold|t")
+	client.Expect("INSERT INTO items VALUES (0)", "ERROR 23514")
 }
 
 func TestVersion3RefusesWhatItsViewsCannotFollow(t *testing.T) {

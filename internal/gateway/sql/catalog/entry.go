@@ -32,6 +32,8 @@ type Properties struct {
 	Grants  []Grant `json:"grants,omitempty"`
 	// HasTextFormat selects the descriptor format of cluster version 3 (descriptor_version3.go).
 	HasTextFormat bool `json:"-"`
+	// LastTextVersion is the version in that format whose successor differs only in its format, or 0.
+	LastTextVersion uint64 `json:"last_text_version,omitempty"`
 }
 
 // GetOwnerID returns the role that owns the entry.

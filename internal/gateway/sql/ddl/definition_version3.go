@@ -61,11 +61,16 @@ func (s *statement) storeRenamedLiterals(node *pg.Node, previous *catalog.Catalo
 // StoreBoundDefinitions rewrites the descriptors that still have definitions in the text format, once all gateways can read
 // the result. It leaves locked tables, and what exceeds one commit, to a later call.
 func (m *Manager) StoreBoundDefinitions(ctx context.Context) error {
-	const maxCommitBytes = 1 << 20
 	latest, err := m.DecodeCatalog(m.client.Mirror.GetLatestView().Catalog)
 	if err != nil || !m.storesBoundDefinitions() || !slices.ContainsFunc(latest.ListEntries(), hasTextDefinition) {
 		return err
 	}
+	const maxCommitBytes = 1 << 20
+	return m.storeBoundEntries(ctx, func(id uint32, totalBytes int) bool { return totalBytes < maxCommitBytes && !m.isTableLocked(id) })
+}
+
+// storeBoundEntries rewrites the selected descriptors that have definitions in the text format. totalBytes is the size of the commit so far.
+func (m *Manager) storeBoundEntries(ctx context.Context, isSelected func(id uint32, totalBytes int) bool) error {
 	return m.CommitChange(ctx, func(snapshot *kv.Snapshot) (*metapb.CatalogChange, error) {
 		schema, err := m.LoadCatalog(snapshot)
 		if err != nil {
@@ -74,7 +79,7 @@ func (m *Manager) StoreBoundDefinitions(ctx context.Context) error {
 		var changes []*metapb.TableChange
 		totalBytes := 0
 		for _, entry := range schema.ListEntries() {
-			if totalBytes >= maxCommitBytes || !hasTextDefinition(entry) || m.isTableLocked(entry.GetID()) {
+			if !hasTextDefinition(entry) || !isSelected(entry.GetID(), totalBytes) {
 				continue
 			}
 			change, err := m.newBoundEntryChange(entry)
@@ -90,6 +95,43 @@ func (m *Manager) StoreBoundDefinitions(ctx context.Context) error {
 	})
 }
 
+// isSameDefinition reports whether current, which may be nil, is previous or its bound form.
+func isSameDefinition(previous, current catalog.Entry) bool {
+	return current != nil && (current.GetVersion() == previous.GetVersion() || previous.GetProperties().HasTextFormat &&
+		current.GetVersion() == previous.GetVersion()+1 && current.GetProperties().LastTextVersion == previous.GetVersion())
+}
+
+// adoptBoundDefinitions precedes the commit, and makes it replace the bound form of each entry that the transaction has read in the
+// text format. It stores those forms first, so that no StoreBoundDefinitions can come before the commit.
+func (t *Transaction) adoptBoundDefinitions(ctx context.Context) error {
+	replaced := slices.DeleteFunc(t.listReplacedEntries(), func(entry catalog.Entry) bool { return !hasTextDefinition(entry) })
+	if len(replaced) == 0 || !t.manager.storesBoundDefinitions() {
+		return nil
+	}
+	if err := t.manager.storeBoundEntries(ctx, func(id uint32, _ int) bool { return t.hasChangedEntry(id) }); err != nil {
+		return err
+	}
+	return t.manager.WithSnapshot(ctx, func(reader *kv.Reader) error {
+		latest, err := t.manager.LoadCatalog(reader.Snapshot())
+		if err != nil {
+			return err
+		}
+		for _, entry := range replaced {
+			current := latest.GetEntry(entry.GetID())
+			if !isSameDefinition(entry, current) {
+				return NewConcurrentChangeError(entry)
+			}
+			if table, isTable := current.(*catalog.Table); isTable {
+				t.changes[table.ID].committed = table
+			} else {
+				t.objectChanges[entry.GetID()] = objectChange{current.(*catalog.Object), t.objectChanges[entry.GetID()].working}
+			}
+		}
+		t.visitChangedMembers(func(_, working catalog.Entry) { t.manager.ChooseFormat(working) })
+		return nil
+	})
+}
+
 func hasTextDefinition(entry catalog.Entry) (isFound bool) {
 	if entry.GetProperties().HasTextFormat {
 		catalog.VisitDefinitions(entry, func(*catalog.Definition) { isFound = true })
@@ -100,6 +142,7 @@ func hasTextDefinition(entry catalog.Entry) (isFound bool) {
 func (m *Manager) newBoundEntryChange(entry catalog.Entry) (*metapb.TableChange, error) {
 	next := catalog.CloneEntry(entry)
 	m.ChooseFormat(next)
+	next.GetProperties().LastTextVersion = entry.GetVersion()
 	if table, isTable := entry.(*catalog.Table); isTable {
 		return NewTableChange(table, next.(*catalog.Table), true)
 	}

@@ -21,7 +21,7 @@ func (t *Transaction) Rebase(committed *catalog.Catalog) (*catalog.Catalog, erro
 	}
 	replacedIDs := map[uint32]bool{}
 	for _, entry := range replaced {
-		if current := committed.GetEntry(entry.GetID()); current == nil || current.GetVersion() != entry.GetVersion() {
+		if !isSameDefinition(entry, committed.GetEntry(entry.GetID())) {
 			return nil, NewConcurrentChangeError(entry)
 		}
 		replacedIDs[entry.GetID()] = true

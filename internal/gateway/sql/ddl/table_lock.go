@@ -84,9 +84,13 @@ func (t *Transaction) lockObjects(ctx context.Context, mode metapb.ObjectLockMod
 	if err := t.host.RenewSnapshot(ctx); err != nil {
 		return markLockWaitConflict(err)
 	}
+	latest, err := t.manager.LoadCatalog(t.host.GetReader().Snapshot())
+	if err != nil {
+		return err
+	}
 	for _, id := range objectIDs {
 		stored := committed.GetEntry(getStoringEntryID(committed.GetEntry(id)))
-		if t.host.GetReader().Snapshot().Catalog.GetTable(stored.GetID()).GetVersion() != stored.GetVersion() {
+		if !isSameDefinition(stored, latest.GetEntry(stored.GetID())) {
 			return markLockWaitConflict(NewConcurrentChangeError(stored))
 		}
 		if table, isTable := committed.GetEntry(id).(*catalog.Table); isTable && mode == metapb.ModeSchemaChange {

@@ -258,6 +258,9 @@ func (t *Transaction) PrepareCommit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := t.adoptBoundDefinitions(ctx); err != nil {
+		return err
+	}
 	change, err := t.buildChange()
 	if err == nil {
 		t.manager.requireTables(change, required)
