@@ -51,3 +51,13 @@ func TestDeferredChecksEndWithTheirForeignKey(t *testing.T) {
 		client.Expect("COMMIT", expected)
 	}
 }
+
+// PostgreSQL keeps casts here that only refuse the values for which the constraint was written.
+func TestTypeChangeOmitsCastsThatRefuseIntendedValues(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	client.MustRun("CREATE TABLE prices (amount smallint CHECK (coalesce(amount, 0) >= 0), rate real CHECK (rate IN (0.07, 0.19))); INSERT INTO prices VALUES (1, 0.07)")
+	client.MustRun("ALTER TABLE prices ALTER amount TYPE bigint, ALTER rate TYPE numeric")
+	client.Expect("INSERT INTO prices VALUES (5000000000, 0.19)", "INSERT 0 1")
+	client.Expect("INSERT INTO prices VALUES (1, 0.2)", "ERROR 23514")
+}

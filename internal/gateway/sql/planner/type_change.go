@@ -30,151 +30,28 @@ func ParseForTypeChange(ctx *expr.Context, definition catalog.Definition, table,
 			return target.Element().IsDateTime() && !readsClock(literal, target)
 		})
 	}
-	// An error ends the binding early, and a cast may avoid it. The caller reports one that remains.
+	change := typeChange{ctx: ctx, isWritten: map[*pg.Node]bool{}}
 	for hasChanged := true; hasChanged && err == nil; {
-		current, _ := findTypes(root, next)
-		hasChanged = keepUnpaddedOperands(root, previous.nodeTypes, current.nodeTypes) || keepOperandTypes(root, previous, current.nodeTypes) ||
-			keepArgumentTypes(root, previous, current) || keepRealLists(root, previous, current.nodeTypes)
-		if !hasChanged {
-			hasChanged, err = keepLiteralTypes(ctx, root, previous.assignedTypes, current.assignedTypes)
+		if change.previous, err = findTypes(root, table); err != nil {
+			break
+		}
+		// An error ends the binding early, and a cast may avoid it. The caller reports one that remains.
+		change.current, _ = findTypes(root, next)
+		if hasChanged = change.writeCasts(root); !hasChanged {
+			hasChanged, err = change.keepLiteralTypes(root)
 		}
 	}
 	return root, err
 }
 
-// keepUnpaddedOperands casts a column that becomes char(n) to text where PostgreSQL's stored form compares it as text: every varchar,
-// and a text before IN. It removes those columns from oldTypes.
-func keepUnpaddedOperands(root *pg.Node, oldTypes, newTypes map[*pg.Node]types.Type) (hasChanged bool) {
-	castColumn := func(node *pg.Node, oldKind types.Kind) {
-		if node.GetColumnRef() != nil && oldTypes[node] == (types.Type{Kind: oldKind}) && newTypes[node].Kind == types.KindBpchar {
-			wrapInCast(node, "text")
-			delete(oldTypes, node)
-			hasChanged = true
-		}
-	}
-	syntaxtree.Walk(root, func(node *pg.Node) bool {
-		if node.GetAExpr().GetKind() == pg.A_Expr_Kind_AEXPR_IN {
-			castColumn(node.GetAExpr().Lexpr, types.KindText)
-		}
-		castColumn(node, types.KindVarchar)
-		return true
-	})
-	return hasChanged
-}
-
-// keepOperandTypes writes out the implicit casts of the numbers in each operation that would get another type, as PostgreSQL does.
-// So amount / 100 does not become an integer division.
-func keepOperandTypes(root *pg.Node, previous *binder, newTypes map[*pg.Node]types.Type) (hasChanged bool) {
-	oldTypes := previous.nodeTypes
-	syntaxtree.Walk(root, func(node *pg.Node) bool {
-		resultType := oldTypes[node]
-		if newType, isBound := newTypes[node]; !isBound || !resultType.IsNumber() || newType == resultType {
-			return true
-		}
-		operands := slices.Concat(node.GetCoalesceExpr().GetArgs(), node.GetMinMaxExpr().GetArgs(),
-			[]*pg.Node{node.GetAExpr().GetLexpr(), node.GetAExpr().GetRexpr(), node.GetCaseExpr().GetDefresult()})
-		for _, branch := range node.GetCaseExpr().GetArgs() {
-			operands = append(operands, branch.GetCaseWhen().Result)
-		}
-		// The difference of two dates is a number too.
-		if slices.ContainsFunc(operands, func(operand *pg.Node) bool {
-			return oldTypes[operand] != types.Unknown && !oldTypes[operand].IsNumber()
-		}) {
-			return true
-		}
-		for _, operand := range operands {
-			if own, isKnown := oldTypes[operand]; isKnown && own != resultType && !takesOwnType(node, own, resultType) {
-				previous.writeCast(operand, resultType)
-				hasChanged = true
-			}
-		}
-		return true
-	})
-	return hasChanged
-}
-
-// takesOwnType reports whether PostgreSQL does not cast an operand of node from own to resultType. Its operators other than % take
-// integers of different sizes, and NULLIF compares a real in double precision.
-func takesOwnType(node *pg.Node, own, resultType types.Type) bool {
-	operation := node.GetAExpr()
-	return own.IsInteger() && resultType.IsInteger() && !slices.Contains(listStrings(operation.GetName()), "%") ||
-		own.IsNumber() && resultType == types.Float4 && operation.GetKind() == pg.A_Expr_Kind_AEXPR_NULLIF
-}
-
-// keepArgumentTypes writes out the implicit casts in each call of a function that would get another overload, and in a call of a
-// function or an operator that would get none.
-func keepArgumentTypes(root *pg.Node, previous, current *binder) (hasChanged bool) {
-	isUnbound := func(node *pg.Node) bool { _, isBound := current.nodeTypes[node]; return !isBound }
-	syntaxtree.Walk(root, func(node *pg.Node) bool {
-		call, operands := previous.nodeCalls[node], node.GetFuncCall().GetArgs()
-		if operation := node.GetAExpr(); operation.GetKind() == pg.A_Expr_Kind_AEXPR_OP && isUnbound(node) {
-			operands = slices.DeleteFunc([]*pg.Node{operation.Lexpr, operation.Rexpr}, func(operand *pg.Node) bool { return operand == nil })
-		}
-		// PostgreSQL writes no such cast in a function with a syntax of its own, such as AT TIME ZONE.
-		hasSQLSyntax := node.GetFuncCall().GetFuncformat() == pg.CoercionForm_COERCE_SQL_SYNTAX
-		if call == nil || hasSQLSyntax || len(call.Arguments) != len(operands) || slices.ContainsFunc(operands, isUnbound) {
-			return true
-		}
-		if newCall := current.nodeCalls[node]; newCall != nil &&
-			slices.EqualFunc(call.Arguments, newCall.Arguments, func(a, b expr.Expr) bool { return a.Type().Base() == b.Type().Base() }) {
-			return true
-		}
-		descends := true
-		for i, operand := range operands {
-			own, isKnown := previous.nodeTypes[operand]
-			target := call.Arguments[i].Type().Base()
-			switch {
-			case !isKnown || own == target || own.Kind == types.KindBpchar || target.Element().Kind == types.KindEnum:
-			case !isUnbound(node) && (own == types.Unknown || target.IsText()):
-				// keepLiteralTypes and keepUnpaddedOperands decide.
-			case node.GetAExpr() != nil && takesOwnType(node, own, call.Type()):
-			case expr.CanCastImplicitly(own, target):
-				previous.writeCast(operand, target)
-				hasChanged, descends = true, false
-			}
-		}
-		return descends
-	})
-	return hasChanged
-}
-
-// keepRealLists writes out the rounding of the constants after IN, if the value before it widens from real to double precision.
-func keepRealLists(root *pg.Node, previous *binder, newTypes map[*pg.Node]types.Type) (hasChanged bool) {
-	syntaxtree.Walk(root, func(node *pg.Node) bool {
-		list := node.GetAExpr()
-		if list.GetKind() != pg.A_Expr_Kind_AEXPR_IN || previous.nodeTypes[list.Lexpr] != types.Float4 || newTypes[list.Lexpr] != types.Float8 {
-			return true
-		}
-		constants := slices.DeleteFunc(slices.Clone(list.Rexpr.GetList().Items), func(item *pg.Node) bool {
-			return containsNode(func(part *pg.Node) bool { return part.GetColumnRef() != nil }, item)
-		})
-		// A single constant is compared as by =, and so is not rounded.
-		if len(constants) < 2 || slices.ContainsFunc(constants, func(item *pg.Node) bool { return previous.nodeTypes[item] == types.Float8 }) {
-			return true
-		}
-		for _, item := range constants {
-			if own, isKnown := previous.nodeTypes[item]; isKnown && own != types.Float4 {
-				previous.writeCast(item, types.Float4)
-				hasChanged = true
-			}
-		}
-		return true
-	})
-	return hasChanged
-}
-
-// writeCast wraps operand, which b has bound, in a cast to target. The cast has no entry in nodeTypes, and so is not cast again.
-func (b *binder) writeCast(operand *pg.Node, target types.Type) {
-	wrapInCast(operand, target.FormatCastName())
-	argument := operand.GetTypeCast().Arg
-	b.nodeTypes[argument], b.nodeCalls[argument] = b.nodeTypes[operand], b.nodeCalls[operand]
-	delete(b.nodeTypes, operand)
-	delete(b.nodeCalls, operand)
-}
-
 // keepLiteralTypes casts each quoted literal whose meaning would change to its old type.
-func keepLiteralTypes(ctx *expr.Context, root *pg.Node, oldTypes, newTypes assignedTypes) (hasChanged bool, err error) {
-	isEqualityOperand := findEqualityOperands(root)
+func (c *typeChange) keepLiteralTypes(root *pg.Node) (hasChanged bool, err error) {
+	ctx, oldTypes, newTypes, isEqualityOperand := c.ctx, c.previous.assignedTypes, c.current.assignedTypes, findEqualityOperands(root)
+	// A varchar ignores its trailing spaces only beside a char(n).
+	losesPadding := containsNode(func(node *pg.Node) bool {
+		oldType, newType := c.getTypes(node)
+		return oldType.Kind == types.KindBpchar && newType.Kind == types.KindVarchar
+	}, root)
 	syntaxtree.Walk(root, func(node *pg.Node) bool {
 		literal := node.GetAConst()
 		if literal.GetSval() == nil || err != nil {
@@ -187,12 +64,12 @@ func keepLiteralTypes(ctx *expr.Context, root *pg.Node, oldTypes, newTypes assig
 			switch {
 			case oldType == newType || readsClock(types.NewText(text), oldType):
 				continue
-			case (isOrderKept || isEqualityOperand[literal] && hasTextualEquality(oldType) && hasTextualEquality(newType)) && hasSameValue(ctx, text, oldType, newType):
+			case (isOrderKept || isEqualityOperand[literal] && hasTextualEquality(oldType) && hasTextualEquality(newType)) &&
+				!(losesPadding && oldType.Element().Kind == types.KindBpchar) && hasSameValue(ctx, text, oldType, newType):
 				continue
 			case isOrderKept && !slices.ContainsFunc(before, func(other types.Type) bool { return other.Base() != oldType }):
 				wrapInCast(node, oldType.FormatCastName())
-				// The cast decides from here on.
-				*oldTypes[literal], hasChanged = nil, true
+				hasChanged = true
 			default:
 				err = sqlerror.Newf(pgerrcode.UndefinedFunction, "the literal %s of a constraint or an index has type %s, and would mean something else as %s",
 					types.QuoteText(text), oldType, newType).WithHint("Drop the constraint or the index, and define it again for the new type.")

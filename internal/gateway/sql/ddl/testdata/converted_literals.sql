@@ -248,3 +248,84 @@ CREATE TABLE literals (starts_at date CHECK (starts_at AT TIME ZONE 'Asia/Tokyo'
 INSERT INTO literals VALUES ('2020-01-02')
 INSERT INTO literals VALUES ('2020-01-03')
 DROP TABLE literals
+
+-- So do those in branches, comparisons and pattern matches.
+CREATE TABLE literals (value smallint CHECK (coalesce(value, 0) <> 2)); ALTER TABLE literals ALTER value TYPE numeric USING value::text::numeric
+INSERT INTO literals VALUES (2.1)
+INSERT INTO literals VALUES (2.6)
+DROP TABLE literals
+CREATE TABLE literals (value smallint CHECK (greatest(value, 1) <> 2 AND ARRAY[value, 1] <> '{3,1}')); ALTER TABLE literals ALTER value TYPE real USING value::text::real
+INSERT INTO literals VALUES (2.1)
+INSERT INTO literals VALUES (3.1)
+INSERT INTO literals VALUES (4)
+DROP TABLE literals
+CREATE TABLE literals (value bigint CHECK (coalesce(value, 0) * 100000 > 0)); ALTER TABLE literals ALTER value TYPE smallint USING value::text::smallint
+INSERT INTO literals VALUES (30000)
+DROP TABLE literals
+CREATE TABLE literals (value int CHECK (value = 2.1)); ALTER TABLE literals ALTER value TYPE real USING value::text::real
+INSERT INTO literals VALUES (2.1)
+INSERT INTO literals VALUES (2)
+DROP TABLE literals
+CREATE TABLE literals (value int CHECK (value = ANY (ARRAY[1, 2.1]))); ALTER TABLE literals ALTER value TYPE real USING value::text::real
+INSERT INTO literals VALUES (2.1)
+INSERT INTO literals VALUES (2)
+DROP TABLE literals
+CREATE TABLE literals (value int CHECK (value IS DISTINCT FROM 2.1)); ALTER TABLE literals ALTER value TYPE real USING value::text::real
+INSERT INTO literals VALUES (2.1)
+INSERT INTO literals VALUES (2)
+DROP TABLE literals
+CREATE TABLE literals (value int CHECK (value NOT BETWEEN SYMMETRIC 2.1 AND 3)); ALTER TABLE literals ALTER value TYPE real USING value::text::real
+INSERT INTO literals VALUES (2.1)
+INSERT INTO literals VALUES (2)
+INSERT INTO literals VALUES (3.5)
+DROP TABLE literals
+CREATE TABLE literals (value int CHECK ((value, 1) IN ((2.1, 1), (3, 1)))); ALTER TABLE literals ALTER value TYPE real USING value::text::real
+INSERT INTO literals VALUES (2.1)
+INSERT INTO literals VALUES (3)
+INSERT INTO literals VALUES (2)
+DROP TABLE literals
+CREATE TABLE literals (value int CHECK (value IN (1, 2.1, value - 1))); ALTER TABLE literals ALTER value TYPE real USING value::text::real
+INSERT INTO literals VALUES (2.1)
+INSERT INTO literals VALUES (2)
+DROP TABLE literals
+CREATE TABLE literals (value real CHECK (value <= 1)); ALTER TABLE literals ALTER value TYPE numeric USING value::text::numeric
+INSERT INTO literals VALUES (1.00000000000000000001)
+INSERT INTO literals VALUES (1.1)
+DROP TABLE literals
+CREATE TABLE literals (value smallint CHECK ((value & 2) = 2)); ALTER TABLE literals ALTER value TYPE numeric USING value::text::numeric
+INSERT INTO literals VALUES (1.6)
+INSERT INTO literals VALUES (1)
+DROP TABLE literals
+CREATE TABLE literals (value varchar CHECK (value LIKE '2%' AND value NOT ILIKE ALL (ARRAY['_5']))); ALTER TABLE literals ALTER value TYPE int USING value::text::int
+INSERT INTO literals VALUES (20)
+INSERT INTO literals VALUES (25)
+INSERT INTO literals VALUES (3)
+DROP TABLE literals
+CREATE TABLE literals (value varchar CHECK (value BETWEEN '1' AND '3')); ALTER TABLE literals ALTER value TYPE int USING value::text::int
+INSERT INTO literals VALUES (10)
+INSERT INTO literals VALUES (4)
+DROP TABLE literals
+CREATE TABLE literals (value varchar CHECK (value IN ('02', 'a', '3'))); ALTER TABLE literals ALTER value TYPE int USING value::text::int
+INSERT INTO literals VALUES (2)
+INSERT INTO literals VALUES (3)
+DROP TABLE literals
+CREATE TABLE literals (value varchar CHECK (value COLLATE "C" < '3')); ALTER TABLE literals ALTER value TYPE int USING value::text::int
+INSERT INTO literals VALUES (10)
+INSERT INTO literals VALUES (4)
+DROP TABLE literals
+CREATE TABLE literals (value varchar CHECK (concat(value, 'x') = '2x')); ALTER TABLE literals ALTER value TYPE char(3) USING value::text::char(3)
+INSERT INTO literals VALUES ('2')
+INSERT INTO literals VALUES ('2  ')
+DROP TABLE literals
+CREATE TABLE literals (value char(3) CHECK (value IN ('2', '3') AND value <> '3')); ALTER TABLE literals ALTER value TYPE varchar USING value::text::varchar
+INSERT INTO literals VALUES ('2 ')
+INSERT INTO literals VALUES ('3 ')
+DROP TABLE literals
+CREATE TABLE literals (value date CHECK (coalesce(value, timestamp '2020-01-01') > '2020-01-02')); ALTER TABLE literals ALTER value TYPE text USING value::text::text
+INSERT INTO literals VALUES ('2020-01-02 12:00')
+INSERT INTO literals VALUES ('2020-01-02')
+DROP TABLE literals
+CREATE TABLE literals (low varchar, high varchar, CHECK (low < high)); ALTER TABLE literals ALTER low TYPE int USING low::int, ALTER high TYPE int USING high::int
+INSERT INTO literals VALUES (10, 9)
+INSERT INTO literals VALUES (9, 10)
+DROP TABLE literals
