@@ -6,7 +6,7 @@
 - **Cause:** The binder compares different types directly, so no comparison had a cast that the change could write out. Branches were covered only with a numeric result.
 - **Fix:** Every comparison, including `ANY`, `IN`, `BETWEEN`, rows and patterns, is reduced to pairs of operands, and one rule gives PostgreSQL's cast of each.
   Casts are written from the inside out, and both bindings are repeated after each round, which replaced the bookkeeping of types.
-- **Measured:** 2,667 changes of 117 expressions beside PostgreSQL 18. Before, 75 accepted other rows and 191 were refused. Now 3 and 4.
+- **Measured:** 2,667 changes of about 120 expressions beside PostgreSQL 18. Before, 75 accepted other rows and 191 were refused. Now 3 and 4.
   The 3 are lists between `real` and other fractional types, where PostgreSQL's constraint refuses its own constants. The 4 get a clear error: an integer to `text` in `substring`, or in an array after `ANY`.
 - **Rejected:** PostgreSQL's cast of a widened integer in `COALESCE`, which only refuses large values. Casting a `varchar` in every equality: an index with `state = 'open'` could not follow a change to an enum.
 - **Test:** `converted_literals.sql`, which fails without the fix, and `TestTypeChangeOmitsCastsThatRefuseIntendedValues`.
