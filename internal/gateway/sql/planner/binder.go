@@ -122,6 +122,10 @@ func (b *binder) checkComplexity() error {
 		return sqlerror.Newf(pgerrcode.StatementTooComplex,
 			"statement expands to more than %d queries, %d columns or %d expressions", maxQueryCount, maxSlotCount, maxExpressionCount)
 	}
+	return b.reserveMemory()
+}
+
+func (b *binder) reserveMemory() error {
 	if b.options.Memory == nil {
 		return nil
 	}

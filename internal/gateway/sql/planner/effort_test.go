@@ -137,3 +137,39 @@ func TestSlotsShareLongNameOfIndexExpression(t *testing.T) {
 	slots.AddTable(table, "notes")
 	require.Same(t, unsafe.StringData(name), unsafe.StringData(slots.Names[0]))
 }
+
+func TestVariantsOfAReportStayWithinLimits(t *testing.T) {
+	var extraColumns strings.Builder
+	for i := range 40 {
+		fmt.Fprintf(&extraColumns, ", extra_%d text", i)
+	}
+	channels := []string{"shop", "web", "phone"}
+	definitions := fmt.Sprintf("CREATE TABLE customers (id int PRIMARY KEY, email text%[1]s); CREATE TABLE days (id int PRIMARY KEY, year int%[1]s);", &extraColumns)
+	var totals, uses, conditions []string
+	for _, channel := range channels {
+		definitions += fmt.Sprintf("CREATE TABLE %s (id int PRIMARY KEY, customer_id int, day_id int, total numeric%s);", channel, &extraColumns)
+		totals = append(totals, fmt.Sprintf(`SELECT email, year, sum(total) AS total, '%[1]s' AS channel FROM customers c, %[1]s, days d
+			WHERE c.id = customer_id AND d.id = day_id GROUP BY email, year`, channel))
+		for _, year := range []int{2020, 2021} {
+			alias := fmt.Sprint(channel, year)
+			uses = append(uses, "totals "+alias)
+			conditions = append(conditions, fmt.Sprintf("%[1]s.channel = '%s' AND %[1]s.year = %[3]d AND %[1]s.total > 0", alias, channel, year))
+			if len(uses) > 1 {
+				conditions = append(conditions, alias+".email = shop2020.email")
+			}
+		}
+	}
+	schema := plannertest.NewCatalog(t, 1, definitions)
+	for _, hasStatistics := range []bool{false, true} {
+		for _, table := range schema.ListTables() {
+			if hasStatistics {
+				table.Statistics = &catalog.Statistics{RowCount: 2000}
+			}
+		}
+		query, err := parser.ParseQuery(fmt.Sprintf("WITH totals AS (%s) SELECT shop2021.email FROM %s WHERE %s ORDER BY 1 LIMIT 100",
+			strings.Join(totals, " UNION ALL "), strings.Join(uses, ", "), strings.Join(conditions, " AND ")))
+		require.NoError(t, err)
+		_, err = planner.Build(schema, query, planner.Options{Memory: limitedMemory(160 << 20)})
+		require.NoError(t, err)
+	}
+}

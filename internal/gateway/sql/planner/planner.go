@@ -99,7 +99,7 @@ func (b *binder) optimizePart(part *boundPart, options optimizer.Options) (err e
 	part.Result, err = optimizer.Optimize(part.query, &b.slots, part.output, options)
 	if err == nil {
 		// The search skips an alternative that fails, so a canceled one can end with a poor plan, which must not be cached.
-		err = cmp.Or(b.checkCancellation(), b.checkComplexity())
+		err = cmp.Or(b.checkCancellation(), b.reserveMemory())
 	}
 	if err != nil {
 		return err

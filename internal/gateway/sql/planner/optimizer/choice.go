@@ -234,7 +234,7 @@ func (g *joinGraph) chooseSubqueryPlan(node *joinNode, conditions []expr.Expr, u
 func (g *joinGraph) chooseOrderedPlan(choice *joinChoice) *joinChoice {
 	node, usage := choice.node, choice.child.graph.usage
 	query := *choice.child.original
-	if choice.ordering.isSingleRow() || query.HasLimit() || len(query.Order) > 0 || query.IsDistinctOn || node.IsDriver && query.IsGrouped {
+	if g.isSearchMinimal() || choice.ordering.isSingleRow() || query.HasLimit() || len(query.Order) > 0 || query.IsDistinctOn || node.IsDriver && query.IsGrouped {
 		return nil
 	}
 	for _, key := range g.query.Order {

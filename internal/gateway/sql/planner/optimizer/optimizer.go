@@ -28,7 +28,9 @@ import (
 const (
 	// thoroughEffort is the effort after which the search turns greedy.
 	thoroughEffort = 4000
-	maxEffort      = 100_000
+	// From minimalSearchEffort on, or once its copies of relations have maxCopiedSlotCount slots, the search only looks for some plan.
+	minimalSearchEffort, maxCopiedSlotCount = 2 * thoroughEffort, 50_000
+	maxEffort                               = 100_000
 	// effortBytes is the memory that a unit of effort keeps, with the collector's overhead.
 	effortBytes = 8 << 10
 	// termBytes is the same for each term of a copy of an index's expression.
@@ -49,8 +51,10 @@ type optimizer struct {
 	// sharedQueries lists those that are normalized.
 	sharedQueries []*logical.SharedQuery
 	effort        int
-	plans         map[planKey]*queryPlan
-	probes        []Probe
+	// boundSlotCount is the number of slots before the search.
+	boundSlotCount int
+	plans          map[planKey]*queryPlan
+	probes         []Probe
 	// generatedSlots has the columns of set-returning functions, whose values rarely repeat.
 	generatedSlots logical.SlotSet
 	// storedRowCounts has the estimate for each of those that an EstimatedGenerator sets.
@@ -103,7 +107,7 @@ type planKey struct {
 func Optimize(query *logical.Query, slots *logical.Slots, output []int, options Options) (Result, error) {
 	o := &optimizer{
 		options: options, statement: query, slots: slots, plans: map[planKey]*queryPlan{}, valuesOfArray: map[int]*columnValues{},
-		indexViews: map[indexViewKey]*indexView{}, storedRowCounts: map[int]float64{},
+		indexViews: map[indexViewKey]*indexView{}, storedRowCounts: map[int]float64{}, boundSlotCount: len(slots.Names),
 	}
 	o.changesSetting = query.ContainsExpression(expr.ChangesSetting)
 	o.adoptRootQuery(query, output)
@@ -151,6 +155,11 @@ func (o *optimizer) reserveMemory() error {
 		return o.reservationError
 	}
 	return o.options.ReserveTotal(effortBytes*max(o.effort-thoroughEffort, 0) + o.indexViewBytes)
+}
+
+// isSearchMinimal reports that the search leaves out the variants of a plan. Nested queries multiply their number.
+func (o *optimizer) isSearchMinimal() bool {
+	return o.effort >= minimalSearchEffort || len(o.slots.Names)-o.boundSlotCount >= maxCopiedSlotCount
 }
 
 // isStopped reports that the search has failed, so a loop may leave out the choices that remain.

@@ -132,7 +132,7 @@ func (o *optimizer) listCandidates(query *logical.Query, usage usage) ([]*queryP
 	// No rewrite applies to its own result, so this ends. A rewrite may read a relation whole, which an endless one must not be.
 	for rewritten := (*queryPlan)(nil); ; {
 		slices.SortStableFunc(candidates, func(a, b *queryPlan) int { return cmp.Compare(a.getRank(), b.getRank()) })
-		if candidates[0] == rewritten || o.effort >= thoroughEffort || slices.ContainsFunc(query.Relations, (*logical.Relation).IsEndless) {
+		if candidates[0] == rewritten || o.effort >= thoroughEffort || o.isSearchMinimal() || slices.ContainsFunc(query.Relations, (*logical.Relation).IsEndless) {
 			return candidates, nil
 		}
 		rewritten = candidates[0]
@@ -304,7 +304,7 @@ func (g *joinGraph) pruneStates(states []*joinState) []*joinState {
 	kept := map[stateKind][]relationSet{}
 	return slices.DeleteFunc(states, func(state *joinState) bool {
 		kind := stateKind{score: state.score, hasProduct: state.hasProduct}
-		if g.tracksDrivers() {
+		if g.tracksDrivers() && !g.isSearchMinimal() {
 			kind.driver = state.driver
 		}
 		sets := kept[kind]

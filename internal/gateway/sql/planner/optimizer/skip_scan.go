@@ -44,7 +44,8 @@ func (g *joinGraph) findColumnValues(table *logical.Table, position int) *column
 		return values
 	}
 	valueCount := g.estimateDistinctCount(column.Slot)
-	if !hasStatistics(table) || g.usage.isSkipScan || g.avoidsSkipScans || findLeadingIndex(table.Indexes, position) < 0 || table.Columns[position].Type.IsArray ||
+	if !hasStatistics(table) || g.usage.isSkipScan || g.avoidsSkipScans || g.isSearchMinimal() ||
+		findLeadingIndex(table.Indexes, position) < 0 || table.Columns[position].Type.IsArray ||
 		valueCount > min(maxSkippedValueCount, estimateRowCount(table)/minRowsPerSkippedValue) {
 		return nil
 	}
