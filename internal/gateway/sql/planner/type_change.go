@@ -65,7 +65,7 @@ func (c *typeChange) keepLiteralTypes(root *pg.Node) (hasChanged bool, err error
 			case oldType == newType || readsClock(types.NewText(text), oldType):
 				continue
 			case (isOrderKept || isEqualityOperand[literal] && hasTextualEquality(oldType) && hasTextualEquality(newType)) &&
-				!(losesPadding && oldType.Element().Kind == types.KindBpchar) && hasSameValue(ctx, text, oldType, newType):
+				(!losesPadding || oldType.Element().Kind != types.KindBpchar) && hasSameValue(ctx, text, oldType, newType):
 				continue
 			case isOrderKept && !slices.ContainsFunc(before, func(other types.Type) bool { return other.Base() != oldType }):
 				wrapInCast(node, oldType.FormatCastName())

@@ -155,7 +155,7 @@ func takesOwnType(node *pg.Node, own, resultType types.Type) bool {
 // listArgumentCasts returns the casts in a call of a function or an operator that would get another overload, or none.
 func (c *typeChange) listArgumentCasts(node *pg.Node) (casts []implicitCast) {
 	call, operands := c.previous.nodeCalls[node], node.GetFuncCall().GetArgs()
-	if operation := node.GetAExpr(); operation.GetKind() == pg.A_Expr_Kind_AEXPR_OP && !(c.isBound(node) && c.previous.nodeTypes[node].IsNumber()) {
+	if operation := node.GetAExpr(); operation.GetKind() == pg.A_Expr_Kind_AEXPR_OP && (!c.isBound(node) || !c.previous.nodeTypes[node].IsNumber()) {
 		operands = listOperands(operation)
 	}
 	// PostgreSQL writes no such cast in a function with a syntax of its own, such as AT TIME ZONE.
