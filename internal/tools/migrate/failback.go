@@ -89,7 +89,7 @@ func (s *session) createFailback(ctx context.Context, dsn string) error {
 		// The column lists only serve to omit the source's generated columns.
 		err = executeStatement(ctx, s.target, "ALTER PUBLICATION "+name+" SET (publish_new_columns)")
 		if err == nil || isVersionError(err) {
-			err = cmp.Or(s.createEqualities(ctx), s.createDeletionTables(ctx))
+			err = s.createEqualities(ctx)
 		}
 	}
 	if err == nil {
@@ -156,7 +156,7 @@ func (s *session) dropFailback(ctx context.Context) error {
 	if err := executeStatement(ctx, s.target, dropSlotStatement, name); err != nil {
 		return err
 	}
-	return executeStatement(ctx, s.target, "DROP PUBLICATION "+name+"; DROP SCHEMA IF EXISTS "+name+" CASCADE")
+	return executeStatement(ctx, s.target, "DROP PUBLICATION "+name)
 }
 
 const (

@@ -313,9 +313,6 @@ func (d *decoder) sendChange(r *relation, change rowChange, part changeFlags) er
 	if err != nil || oldRow == nil && newRow == nil {
 		return err
 	}
-	if oldRow != nil && r.deletions != nil {
-		return d.encoder.sendDeletionAsInsert(r, oldRow, newRow)
-	}
 	return d.encoder.sendRowChange(r, oldRow, newRow)
 }
 

@@ -25,8 +25,6 @@ type relation struct {
 	decoders map[uint32]*encoding.Decoder
 	// rewriteTimestamp is that of a commit that has only copied the rows into new indexes, or 0. As in PostgreSQL, it is not sent.
 	rewriteTimestamp uint64
-	// deletions, unless nil, gets the old rows as inserts.
-	deletions *relation
 	// outputs is parallel to columns. It is set when the relation is described to the client.
 	outputs []types.OutputFunc
 }
@@ -87,9 +85,6 @@ func (s *relationSet) buildRelation(definition catalog.PublishedDefinition) (_ *
 			return nil, sqlerror.Newf(pgerrcode.FeatureNotSupported, `cannot use different column lists for table "%s" in different publications`, table.GetKey())
 		}
 		r.columns = member.ListColumns(table)
-		if r.deletions, err = s.findDeletionRelation(member.PublicationName, table); err != nil {
-			return nil, err
-		}
 		for _, operation := range member.Operations {
 			if err := r.addFilter(operation, member.BuildFilter(table)); err != nil {
 				return nil, err
