@@ -7,5 +7,6 @@
   entry that the build had attached, and that made up for the missing one in the build's count.
 - **Fix:** Deferred writes are prepared before a statement deletes one of their keys, so the deletion always reaches the store. The build
   then fails with 23505. Collapsing the two into a deletion would tell the change log of a row that never existed.
-- **Test:** `TestIndexBuildKeepsNoEntryOfAReplacedRow` in `sql/mutation`.
+- **Test:** `TestIndexBuildKeepsNoEntryOfAReplacedRow` in `sql/mutation`. That depends on the timing of the build, unlike
+  `TestDeferredWrites/DeletionOfADeferredInsertReachesTheStore` in `kv/transaction`, which failed without the early prepare.
 - **Cost:** A transaction that deletes a key that it has written takes one more replicated prepare (not timed).

@@ -51,6 +51,7 @@ func TestDeferredWrites(t *testing.T) {
 	t.Run("WriteWithoutItsLockGivesNoAnswer", f.testWriteWithLostLock)
 	t.Run("LostLockOutranksADuplicateInAnotherGroup", f.testDuplicateAfterLostLock)
 	t.Run("UpdateWithoutResultPreparesNothing", f.testUpdateWithoutResult)
+	t.Run("DeletionOfADeferredInsertReachesTheStore", f.testDeletionOfDeferredInsert)
 	t.Run("LostLockOfMovedKeyFailsTheCommit", f.testLostLockOfMovedKey)
 	t.Run("MoveWaitsForLocks", f.testMoveWaitsForLocks)
 	t.Run("LocksOutlastPlannedRestarts", f.testPlannedRestarts)
@@ -559,6 +560,22 @@ func (f writeFixture) testUpdateWithoutResult(t *testing.T) {
 	writes.Put(key, []byte("second"))
 	require.NoError(t, writes.EndStatement(t.Context()))
 	kvtest.RequireCode(t, pgerrcode.SerializationFailure, writes.Commit(t.Context()))
+}
+
+// The version that the deletion leaves must hide an entry that an index build adds below it.
+func (f writeFixture) testDeletionOfDeferredInsert(t *testing.T) {
+	key := kvtest.CreateIndex(t, f.client).MakeKey(1)
+	earlier, writes := f.client.BeginTransaction(kvtest.BeginReader(t, f.client)), f.client.BeginTransaction(kvtest.BeginReader(t, f.client))
+	writes.Insert(key, []byte("new"))
+	require.NoError(t, writes.EndStatement(t.Context()))
+	_, isDeferred := writes.FindDeferredWrite(key, nil)
+	require.True(t, isDeferred)
+	writes.BeginStatement(kv.Statement{})
+	writes.Delete(key)
+	require.NoError(t, writes.EndStatement(t.Context()))
+	require.NoError(t, writes.Commit(t.Context()))
+	earlier.Put(key, []byte("old"))
+	kvtest.RequireCode(t, pgerrcode.SerializationFailure, earlier.Commit(t.Context()))
 }
 
 func (f writeFixture) testLostLockOfMovedKey(t *testing.T) {
