@@ -32,7 +32,7 @@ type Statement struct {
 	// SingleRowKind, unless 0, reports that the statement reads one point and nothing else, and makes such a write
 	// of it unless its pushdown program filters it out. The point may then be locked before it is read.
 	SingleRowKind storepb.WriteKind
-	// IsUpdateWithoutResult reports an UPDATE without RETURNING. Its caller must check HasUnconfirmedRead.
+	// IsUpdateWithoutResult reports an UPDATE without RETURNING or a call such as nextval, whose restart no client can observe. Its caller must check HasUnconfirmedRead.
 	IsUpdateWithoutResult bool
 	// EscrowUpdate, unless nil, is the effect of a statement that reads one point and nothing else, if it puts that point.
 	EscrowUpdate *escrow.Update

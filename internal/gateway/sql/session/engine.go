@@ -129,6 +129,8 @@ type compiledPlan struct {
 	target           *mutation.Table
 	singleRowKind    storepb.WriteKind
 	waitsOnlyForRows bool
+	// isRepeatableUpdate is kv.Statement.IsUpdateWithoutResult.
+	isRepeatableUpdate bool
 	// parts is parallel to the Parts of the statement, with nil for the statement itself.
 	parts []*compiledPlan
 	// counters is set by the first execution.
@@ -146,6 +148,7 @@ func compilePlan(statement *planner.Statement) (compiled *compiledPlan, err erro
 	if err == nil && statement.Mutation != nil {
 		compiled.target, err = mutation.Compile(statement.Mutation.Table)
 	}
+	compiled.isRepeatableUpdate = statement.Kind == planner.Update && compiled.singleRowKind != 0 && len(statement.Columns) == 0 && !plan.HasSessionEffect(statement.Plan.Steps)
 	compiled.parts = make([]*compiledPlan, len(statement.Parts))
 	for index, part := range statement.Parts {
 		if err == nil && part.Statement != statement {

@@ -42,7 +42,7 @@ func (p *portal) beginWrites(plan *cachedPlan) error {
 	if (plan.Kind == planner.Update || plan.Kind == planner.Delete) && !hasLocks && plan.Parts == nil && options.SingleRowKind == 0 {
 		options.RowIndexID = plan.Mutation.Table.GetPrimaryIndex().Layout.IndexID
 	}
-	options.IsUpdateWithoutResult = plan.Kind == planner.Update && plan.Parts == nil && len(plan.Columns) == 0
+	options.IsUpdateWithoutResult = plan.Compiled.isRepeatableUpdate
 	options.WaitsOnlyForRows = plan.Compiled.waitsOnlyForRows
 	p.transaction.BeginWrites(options)
 	for table, use := range listTableUses(plan) {

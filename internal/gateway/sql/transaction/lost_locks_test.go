@@ -130,3 +130,19 @@ func TestUpdateRevealsNoRowWhoseLockIsLost(t *testing.T) {
 		holders[id].Expect(update, "ERROR 40001")
 	}
 }
+
+func TestFailedUpdateOfAnOwnRowCallsNextvalOnce(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	holder, other := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
+	holder.MustRun(`CREATE SEQUENCE counter; CREATE TABLE accounts (id int PRIMARY KEY, balance bigint DEFAULT 10 + nextval('counter') CHECK (balance < 5));
+		INSERT INTO accounts VALUES (1, 0), (2, 0)`)
+	for index, test := range []struct{ value, code string }{
+		{"10 + nextval('counter')", "23514"}, {"DEFAULT", "23514"}, {"nextval('counter') / (balance - 3)", "22012"},
+	} {
+		holder.MustRun("BEGIN; UPDATE accounts SET balance = 3 WHERE id = 1")
+		other.MustRun("UPDATE accounts SET balance = 1 WHERE id = 2")
+		holder.Expect("UPDATE accounts SET balance = "+test.value+" WHERE id = 1", "ERROR "+test.code)
+		holder.Expect("ROLLBACK; SELECT nextval('counter')", fmt.Sprint("ROLLBACK\n", 2*index+2))
+	}
+}
