@@ -135,7 +135,7 @@ type SessionSignal struct {
 	// Unless role_ids is empty, the session must be that of one of these roles, and not of a superuser.
 	RoleIds []uint32 `protobuf:"varint,4,rep,packed,name=role_ids,json=roleIds,proto3" json:"role_ids,omitempty"`
 	// exported_timestamp, unless 0, cancels nothing. is_signaled then reports whether the session still exports that snapshot.
-	// From cluster version 5 on.
+	// is_denied reports that its block has failed since the export. From cluster version 5 on.
 	ExportedTimestamp uint64 `protobuf:"varint,5,opt,name=exported_timestamp,json=exportedTimestamp,proto3" json:"exported_timestamp,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -214,7 +214,7 @@ type SessionsReply struct {
 	SilentGatewayCount uint32 `protobuf:"varint,3,opt,name=silent_gateway_count,json=silentGatewayCount,proto3" json:"silent_gateway_count,omitempty"`
 	// omitted_session_count sessions are not listed.
 	OmittedSessionCount uint32 `protobuf:"varint,4,opt,name=omitted_session_count,json=omittedSessionCount,proto3" json:"omitted_session_count,omitempty"`
-	// is_denied reports that the session exists, but that role_ids exclude it.
+	// is_denied reports that the session exists, but that role_ids or exported_timestamp exclude it.
 	IsDenied   bool                   `protobuf:"varint,5,opt,name=is_denied,json=isDenied,proto3" json:"is_denied,omitempty"`
 	Statements []*StatementStatistics `protobuf:"bytes,6,rep,name=statements,proto3" json:"statements,omitempty"`
 	Contention []*KeyContention       `protobuf:"bytes,7,rep,name=contention,proto3" json:"contention,omitempty"`

@@ -159,7 +159,9 @@ func (r *Registry) Signal(ctx context.Context, signal *metapb.SessionSignal) (ex
 	} else {
 		reply, err = r.client.CallOtherGateways(ctx, request)
 	}
-	if reply.GetIsDenied() {
+	if reply.GetIsDenied() && signal.ExportedTimestamp != 0 {
+		return false, transaction.ErrExporterFailed
+	} else if reply.GetIsDenied() {
 		return false, sqlerror.Newf(pgerrcode.InsufficientPrivilege, "permission denied to cancel or terminate process %d", signal.ProcessId)
 	}
 	if err == nil && reply.SilentGatewayCount > 0 {
@@ -176,7 +178,7 @@ func (r *Registry) signalLocalSession(signal *metapb.SessionSignal) *metapb.Sess
 	case target == nil || signal.CancelKey != nil && subtle.ConstantTimeCompare(signal.CancelKey, target.CancelKey[:]) != 1:
 		return &metapb.SessionsReply{}
 	case signal.ExportedTimestamp != 0:
-		return &metapb.SessionsReply{IsSignaled: target.transaction.IsExporting(signal.ExportedTimestamp)}
+		return &metapb.SessionsReply{IsSignaled: target.transaction.IsExporting(signal.ExportedTimestamp), IsDenied: target.transaction.HasFailedAfterExport(signal.ExportedTimestamp)}
 	case len(signal.RoleIds) > 0 && (target.role.Role.IsSuperuser || !slices.Contains(signal.RoleIds, target.role.ID)):
 		return &metapb.SessionsReply{IsDenied: true}
 	case signal.Terminates:

@@ -162,4 +162,15 @@ func TestSnapshotOfAnEndedExporterIsRefused(t *testing.T) {
 		exporter.MustRun(ending)
 		expectImport(name, "ERROR 42704")
 	}
+	exporter.MustRun("ROLLBACK; BEGIN")
+	name := exporter.MustRun("SELECT pg_export_snapshot()")
+	exporter.Expect("SAVEPOINT attempt; SELECT 1 / 0", "SAVEPOINT\nERROR 22012")
+	expectImport(name, "SET")
+	exporter.MustRun("ROLLBACK TO attempt; RELEASE attempt")
+	for _, code := range []string{"22012", "25P02"} {
+		exporter.Expect("SELECT 1 / 0", "ERROR "+code)
+		expectImport(name, "ERROR 55000")
+	}
+	exporter.MustRun("ROLLBACK")
+	expectImport(name, "ERROR 42704")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
 
@@ -21,6 +22,10 @@ const (
 	// exportPinDelay keeps an exported snapshot after its transaction, until the heartbeats of the importers have pinned it.
 	exportPinDelay = 5 * metapb.HeartbeatInterval
 )
+
+// ErrExporterFailed refuses the import of a snapshot whose exporter awaits its ROLLBACK.
+var ErrExporterFailed = sqlerror.New(pgerrcode.ObjectNotInPrerequisiteState, "could not import the requested snapshot").
+	WithDetail("The transaction that exported it has failed.")
 
 // ExportSnapshot returns a name for the current snapshot, and pins that until the transaction ends.
 func (t *Transaction) ExportSnapshot(ctx context.Context, processID int32) (name string, err error) {
@@ -58,6 +63,12 @@ func (t *Transaction) IsExporting(timestamp uint64) bool {
 	return oldest != 0 && oldest <= timestamp || timestamp == t.slotTimestamp.Load()
 }
 
+// HasFailedAfterExport reports whether an error has ended that export, in a block that is still open. Any goroutine may call it.
+func (t *Transaction) HasFailedAfterExport(timestamp uint64) bool {
+	oldest := t.failedExportTimestamp.Load()
+	return oldest != 0 && oldest <= timestamp
+}
+
 // formatSnapshotName returns the argument of ImportSnapshot. Its checksum covers the cluster's ID, so no other name
 // follows from it. The gateways of release 0.4 expect a part of that ID instead, and no process ID.
 func (t *Transaction) formatSnapshotName(timestamp uint64, processID int32) string {
@@ -77,6 +88,7 @@ func (t *Transaction) endSnapshotSharing() {
 		releaseExportedSnapshot(reader)
 	}
 	t.oldestExportedTimestamp.Store(0)
+	t.failedExportTimestamp.Store(0)
 	t.importedTimestamp, t.exportedSnapshots = 0, nil
 }
 
@@ -114,6 +126,9 @@ func (t *Transaction) ImportSnapshot(ctx context.Context, name string, sendSigna
 	// Below cluster version 5, all processes give the same name.
 	if isExported && name != t.formatSnapshotName(timestamp, 0) {
 		isExported, err = sendSignal(ctx, &metapb.SessionSignal{ProcessId: processID, ExportedTimestamp: timestamp})
+		if errors.Is(err, ErrExporterFailed) {
+			return err
+		}
 		// The exporter of a gateway that does not answer may still be open.
 		isExported = isExported || err != nil
 	}

@@ -3,6 +3,7 @@
 package transaction
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -128,6 +129,8 @@ type Transaction struct {
 	exportedSnapshots []*kv.Reader
 	// oldestExportedTimestamp is that of the last of those, and slotTimestamp that of ExportSlotSnapshot. Each is 0 without one.
 	oldestExportedTimestamp, slotTimestamp atomic.Uint64
+	// failedExportTimestamp is the oldestExportedTimestamp of a block that has failed, until its ROLLBACK.
+	failedExportTimestamp atomic.Uint64
 	// savepoints is in the order of creation.
 	savepoints []savepoint
 	// advisoryLocks is nil until the session uses one.
@@ -178,10 +181,14 @@ func (t *Transaction) Rollback() { t.end(false) }
 // Fail follows an error. It rolls back the transaction, unless that can return to a savepoint.
 func (t *Transaction) Fail() {
 	isBlock := t.GetStatus() != StatusIdle
+	exportedTimestamp := cmp.Or(t.failedExportTimestamp.Load(), t.oldestExportedTimestamp.Load())
 	if len(t.savepoints) > 0 {
 		t.releaseAfterError(t.savepoints[len(t.savepoints)-1])
 	} else {
 		t.Rollback()
+		if isBlock {
+			t.failedExportTimestamp.Store(exportedTimestamp)
+		}
 	}
 	if isBlock {
 		t.setStatus(StatusFailed)
