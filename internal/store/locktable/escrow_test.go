@@ -198,3 +198,30 @@ func TestRowGetsNoReservationWhileOthersFillTheMemory(t *testing.T) {
 		require.Empty(t, f.keys)
 	})
 }
+
+func TestUpdatesDoNotYieldWhileAnInheritedUpdateExcludesTheWaiter(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		admission, _ := f.admit(100, 1, string(types.NewInt(0).AppendPacked(types.NewInt(5).AppendPacked([]byte{2}))), &storepb.PrepareRequest{})
+		f.applyLog()
+		admission.End()
+		f.commitAndResolve(100, 2)
+		additions := []escrow.Addition{{Delta: escrow.NewNumber(types.NewInt(1))}}
+		assignment := (&escrow.Update{Additions: additions, Assignments: []escrow.Assignment{{Field: 1, Value: types.NewInt(1)}}}).Encode()
+		f.ProposeLazily(mvcc.EncodeCommand(mvcc.CommandPrepare, &storepb.PrepareRequest{
+			Transaction: &storepb.Transaction{Id: 1, Snapshot: 1}, Sequence: 1, ReadTimestamp: math.MaxUint64,
+			Writes:        storepb.AppendWrite(nil, storepb.LockEscrow, newKey(1), nil),
+			EscrowUpdates: []*storepb.EscrowUpdate{{Key: newKey(1), Update: assignment}},
+		}))
+		require.Equal(t, codeOK, f.applyLog().Code)
+		f.changeLeader()
+		f.reserve(2, 1, 1, codeOK)
+		reserve := func(transactionID uint64, sequence uint32, update []byte, expected storepb.Code) {
+			request := newRequest(transactionID, sequence, storepb.LockEscrow, 1)
+			request.RowRead = &storepb.RowRead{MaxBytes: 100, EscrowUpdate: update}
+			request.StartTime, request.WaitMilliseconds = time.Now().UnixNano(), 10
+			f.acquire(request, expected)
+		}
+		reserve(3, 1, (&escrow.Update{Additions: additions, ReadFields: []int{1}}).Encode(), codeBlocked)
+		reserve(4, 1, assignment, codeOK)
+	})
+}

@@ -51,7 +51,10 @@ func (e *escrowAcquisition) recordExclusionLocked(locked *lockedKey) {
 	}
 	oldestTime := time.Now()
 	for _, id := range e.excludingIDs {
-		if o := e.table.owners[id]; o != nil && o.firstSeen.Before(oldestTime) {
+		if o := e.table.owners[id]; o == nil {
+			// An earlier leader has admitted its prepare.
+			oldestTime = time.Time{}
+		} else if o.firstSeen.Before(oldestTime) {
 			oldestTime = o.firstSeen
 		}
 	}
