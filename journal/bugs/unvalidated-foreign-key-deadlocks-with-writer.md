@@ -1,9 +1,11 @@
-# A migration that adds a NOT VALID foreign key deadlocks with a writer
+# A migration that added a NOT VALID foreign key deadlocked with a writer
 
 - **Found by:** An independent tester of schema changes and access (a model), as a lead.
-- **Symptom:** A block runs `ADD FOREIGN KEY ... NOT VALID`. A later transaction writes the parent and then the child, and gets 40P01 when the block commits. In PostgreSQL it waits at the parent. The same order with `LOCK TABLE` does not deadlock.
-- **Cause:** The block locks the child at once, but the parent only at its commit.
-- **Open:** No fix was attempted. Locking the parent at once would undo [a fix](new-lock-conflicts-without-cause.md) that docs/clients.md promises: the writers of the parent and of its other children continue during the migration.
-- **Left to try:** Release the writer's claim on the parent while it waits for the child, and validate that claim again afterwards.
-- **Test:** `unvalidated_foreign_key_deadlocks_with_writer.py` in testing/knownbugs, an expected failure.
-- **Cost:** None, since nothing changed.
+- **Symptom:** A block ran `ADD FOREIGN KEY ... NOT VALID`. A later transaction wrote the parent and then the child, and got 40P01 when the block committed. In PostgreSQL it waits at the parent.
+  So did a block that altered one table and created a child of another, in either order.
+- **Cause:** The block locked the altered table at once, but the parent only at its commit.
+- **Fix:** Once a block has locked a table, it also locks the parents of its new keys in `SHARE ROW EXCLUSIVE` mode, as PostgreSQL does. A block that only creates children still does not.
+- **Rejected:** The full lock of a schema change stops the writers of the parent's other children, which [an earlier fix](new-lock-conflicts-without-cause.md) freed, and adds deadlocks with them.
+  Releasing the writer's lock of the parent would turn its 40P01 into a 40001, since the commit gives the parent a new version.
+- **Test:** `TestConcurrentSchemaChanges` in `sql/transaction`: "a locked table stops its parent's writers", which failed without the fix.
+- **Cost:** The parent's writers wait from that statement on, instead of only during the commit. The statement waits for the open ones, and takes one more lock (not timed).

@@ -185,6 +185,13 @@ func (s *statement) lockChangedTables() error {
 			change.requireNoWritesAfter(timestamp)
 		}
 	}
+	// A writer of a parent that went on to wait for a locked table would deadlock with the commit. The parent's other children continue.
+	if slices.ContainsFunc(slices.Collect(maps.Values(s.changes)), func(change *pendingChange) bool { return change.lockTimestamp != 0 }) {
+		parentIDs := s.listUnlockedTables(func(change *pendingChange) bool { return change.isOnlyReferenced })
+		if err := s.lockObjects(s.ctx, metapb.ModeShareRowExclusive, parentIDs...); err != nil {
+			return err
+		}
+	}
 	return s.lockDescriptors(s.listUnlockedTables(func(*pendingChange) bool { return true })...)
 }
 

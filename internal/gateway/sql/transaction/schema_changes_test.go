@@ -58,6 +58,7 @@ func TestConcurrentSchemaChanges(t *testing.T) {
 		"a migration fails if its copy missed a write":    testCopyMissesWrite,
 		"a migration without a copy ignores writes":       testMigrationWithoutCopy,
 		"a new child locks its parent only for a read":    testNewChildLocksParent,
+		"a locked table stops its parent's writers":       testParentWriterWaitsForLockedChild,
 		"the first statement locks a new child's parent":  testFirstStatementLocksParent,
 		"a later reference tolerates the parent's writes": testLaterReferenceToleratesWrites,
 		"a key check leaves the transaction's catalog":    testKeyCheckKeepsCatalog,
@@ -177,6 +178,22 @@ func testNewChildLocksParent(c clientPair) {
 	c.second.MustRun("INSERT INTO parents VALUES (3)")
 	c.first.Expect("INSERT INTO notes SELECT id FROM parents", "INSERT 0 3")
 	c.expectAfterWait(c.second, "INSERT INTO parents VALUES (4)", "INSERT 0 1", func() { c.first.MustRun("COMMIT") })
+}
+
+func testParentWriterWaitsForLockedChild(c clientPair) {
+	for _, migration := range []string{
+		"ALTER TABLE notes ADD FOREIGN KEY (parent_id) REFERENCES parents NOT VALID",
+		"ALTER TABLE notes ADD body text; CREATE TABLE old_children (parent_id int REFERENCES parents)",
+		"CREATE TABLE old_children (parent_id int REFERENCES parents); ALTER TABLE notes ADD body text",
+	} {
+		c.first.MustRun("DROP TABLE IF EXISTS notes; " + createFamily + "; CREATE TABLE notes (parent_id int)")
+		c.first.MustRun("BEGIN; " + migration)
+		c.second.MustRun("INSERT INTO children VALUES (1)")
+		c.second.MustRun("BEGIN")
+		c.expectAfterWait(c.second, "INSERT INTO parents VALUES (3); INSERT INTO notes VALUES (3); COMMIT", "INSERT 0 1\nINSERT 0 1\nCOMMIT", func() {
+			c.first.Expect("COMMIT", "COMMIT")
+		})
+	}
 }
 
 func testFirstStatementLocksParent(c clientPair) {
