@@ -33,6 +33,8 @@ type stage struct {
 	locksRows bool
 	// takesSpareRows lets a Limit collect more candidates than it needs, in case some are locked.
 	takesSpareRows bool
+	// hasRowEffects reports that the input of such a Limit has an effect for each row, which a skipped one would keep.
+	hasRowEffects bool
 	// skippedRowCount is a decaying maximum of the locked rows that executions have passed.
 	skippedRowCount atomic.Int32
 	// inputSlots lists the earlier slots that an Alternatives, or a Nested with tasks, reads.
@@ -118,6 +120,9 @@ func (c *compiler) compileSteps(steps []plan.Step, groupStarts []int, rootDepth 
 			s.locksRows = step.Locker != nil
 			// A spare row would keep the effects of its filters, such as an advisory lock.
 			s.takesSpareRows = s.locksRows && step.Locker.MaySkipRows() && !plan.HasSessionEffect(steps[:len(stages)])
+			s.hasRowEffects = s.locksRows && plan.ContainsExpression(steps[:len(stages)], func(value expr.Expr) bool {
+				return expr.HasSessionEffect(value) && expr.HasColumn(value)
+			})
 		}
 		s.locksRows = s.locksRows || hasLockingStage(s.children) || hasLockingStage(s.sharedStages) || slices.ContainsFunc(s.branches, hasLockingStage)
 		for _, child := range s.children {

@@ -2,6 +2,7 @@ package exec
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/data/expr"
@@ -33,6 +34,8 @@ type lockRows struct {
 	// lockedCount is the number of locked rows of the current group after its OFFSET. While later steps may stop early,
 	// only a required pull raises it above allowedCount.
 	lockedCount, allowedCount int
+	// hasTriedRows reports a call of LockRows, and hasEarlierGroup one before the current group.
+	hasTriedRows, hasEarlierGroup bool
 
 	candidates rowBuffer
 	// triedCount is the number of leading candidates that are locked or skipped.
@@ -63,7 +66,7 @@ func (l *lockRows) open(rows demand) {
 	if l.stage.takesSpareRows {
 		l.minSpareCount = min(minSpareLockRows+int(l.stage.skippedRowCount.Load()), maxLockRows)
 	}
-	l.heldEvent, l.spareCount = eventPending, l.minSpareCount
+	l.heldEvent, l.spareCount, l.hasTriedRows = eventPending, l.minSpareCount, false
 	l.beginGroup()
 	if l.limit.step.Locker.MaySkipRows() {
 		rows = rows.toEstimate()
@@ -78,6 +81,7 @@ func (l *lockRows) open(rows demand) {
 // beginGroup allows the locks that later steps are expected to need. allowedCount stays 0 if they read all rows.
 func (l *lockRows) beginGroup() {
 	output := l.limit.outputDemand
+	l.hasEarlierGroup = l.hasTriedRows
 	l.lockedCount, l.skippedCount, l.allowedCount = 0, 0, cmp.Or(output.groupRows, output.exactRows)
 }
 
@@ -129,6 +133,14 @@ func (l *lockRows) getNeededCount(maxCount int) int {
 	return int(min(min(l.limit.rowsToSkip, limit)+min(l.limit.rowsToEmit, limit), limit))
 }
 
+// getRemainingCount returns the argument of plan.RowLocker.LockRows. It is unknown if there are several groups.
+func (l *lockRows) getRemainingCount() int {
+	if l.hasEarlierGroup || l.stage.hasRowEffects {
+		return 0
+	}
+	return l.getNeededCount(math.MaxInt32)
+}
+
 func (l *lockRows) isBatchFull() bool {
 	return l.candidates.rowCount > 0 && (!l.limit.step.Locker.MaySkipRows() ||
 		l.candidates.rowCount >= l.getNeededCount(maxLockRows)+l.spareCount || l.account.usedBytes > l.limit.query.budget.limitBytes/8)
@@ -168,7 +180,8 @@ func (l *lockRows) lockCandidates() error {
 	}
 	untriedCount := l.candidates.rowCount - start
 	neededCount := l.getNeededCount(untriedCount)
-	indexes, err := l.limit.step.Locker.LockRows(query.context, untriedCount, loadRow, neededCount)
+	indexes, err := l.limit.step.Locker.LockRows(query.context, untriedCount, loadRow, neededCount, l.getRemainingCount())
+	l.hasTriedRows = true
 	if err != nil {
 		return err
 	}

@@ -78,3 +78,7 @@ var (
 func newRetryError(detail string) *sqlerror.Error {
 	return sqlerror.New(pgerrcode.SerializationFailure, "the transaction must be retried").WithDetail(detail)
 }
+
+func isLockLoss(err error) bool {
+	return errors.Is(err, errAborted) || errors.Is(err, errEpochChanged) || errors.Is(err, errLocksLost)
+}

@@ -60,8 +60,8 @@ type statementWaits struct {
 	// deadlockHolderID is the transaction that the statement waited for when it last was a victim.
 	deadlockHolderID  uint64
 	hasRestartedEarly bool
-	// hasMissedRows reports a restart by CheckShortResult.
-	hasMissedRows bool
+	// hasMissedRows reports a restart by CheckShortResult for a changed key, and hasMissedClaims one for a claimReservation.
+	hasMissedRows, hasMissedClaims bool
 	claimHistory
 }
 
@@ -279,10 +279,26 @@ func (t *Transaction) yieldToCycle(ctx context.Context) error {
 	if t.usesLockTables {
 		// At their old positions in a queue, two victims would pass its lock back and forth.
 		t.waiter.startTime = 0
-		return nil
+		if t.statement.flushedKeyCount < minCostlyKeyCount {
+			return nil
+		}
+		return t.waitForKey(ctx, t.waiter.deadlocked)
 	}
 	_, err := t.waitForTurn(ctx, &t.statement, t.waiter.deadlocked)
 	return err
+}
+
+// waitForKey waits until the key of refusal is available, with only the locks of earlier statements. So a cycle that no restart
+// would end shows at once, and the statement does not take its other keys again before it can finish.
+func (t *Transaction) waitForKey(ctx context.Context, refusal *storepb.Outcome) error {
+	f := &flush{transaction: t, statement: Statement{LockTimeout: t.statement.LockTimeout, readTimestamp: math.MaxUint64}, kind: flushWrites, isUnlogged: true}
+	if err := f.buffer.add(refusal.RequestedMode.GetLockKind(), refusal.Key, nil); err != nil {
+		return err
+	}
+	if _, err := f.acquire(ctx, []*bufferedWrite{&f.buffer.writes[0]}, nil); err != nil {
+		return err
+	}
+	return f.releaseSequence(ctx)
 }
 
 func (c *Client) waitInQueue(ctx context.Context, request *metapb.LockWaitRequest) (*metapb.LockWaitReply, error) {

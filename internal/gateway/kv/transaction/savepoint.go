@@ -32,7 +32,7 @@ func (t *Transaction) GetSavepoint() Savepoint {
 // RollBackTo undoes the writes and releases the locks after savepoint. It is legal after an error. If ctx
 // ends first, the work goes on in the background, but the transaction stays failed.
 func (t *Transaction) RollBackTo(ctx context.Context, savepoint Savepoint) error {
-	if errors.Is(t.err, errAborted) || errors.Is(t.err, errEpochChanged) || errors.Is(t.err, errLocksLost) || errors.Is(t.err, errTransactionFinished) {
+	if isLockLoss(t.err) || errors.Is(t.err, errTransactionFinished) {
 		return t.err
 	}
 	t.startUndo(savepoint, false)

@@ -23,6 +23,8 @@ const (
 	maxInstantSkipAge = 250 * time.Millisecond
 	// maxCheckedLockCount bounds Transaction.checkedLocks, which is searched linearly.
 	maxCheckedLockCount = 128
+	// maxClaimBytes bounds the keys of earlier calls in claimedKeys.
+	maxClaimBytes = 256 << 10
 )
 
 // lockSearch is the state of one call of LockAvailable.
@@ -37,9 +39,15 @@ type lockSearch struct {
 
 // claimedKeys has the keys that LockAvailable has returned in one attempt of a statement.
 type claimedKeys struct {
-	keys [][]byte
-	// callCount is the number of calls that have returned some. keys are those of the last.
+	// keys omits the calls after the one that has brought sizeBytes above maxClaimBytes.
+	keys      [][]byte
+	sizeBytes int
+	// callCount is the number of calls that have returned some.
 	callCount int
+	// readTimestamp is the snapshot of the attempt.
+	readTimestamp uint64
+	// hasUnknownLimit reports a call of LockWithinLimit without a remainingCount.
+	hasUnknownLimit bool
 	// digest is the sum of the hashes of the keys of all calls.
 	digest uint64
 }
@@ -48,7 +56,7 @@ type claimedKeys struct {
 type claimHistory struct {
 	// claimStart is the start of the statement at its first LockAvailable, or nil.
 	claimStart *Savepoint
-	// earlierClaims are those of the previous attempt, whose locks the statement still holds.
+	// earlierClaims are those of the previous attempt, whose locks the statement still holds, except after errUnusedClaims.
 	earlierClaims claimedKeys
 	// earlierSequence is the last one of the attempts that were undone with their locks kept, or that of a LockAvailable request with unreported locks.
 	earlierSequence uint32
@@ -57,10 +65,14 @@ type claimHistory struct {
 	hasUnusedClaims   bool
 }
 
-func (c *claimedKeys) addCall(keys [][]byte) {
-	c.keys = keys
+func (c *claimedKeys) addCall(keys [][]byte, readTimestamp uint64) {
+	if c.sizeBytes <= maxClaimBytes {
+		c.keys = append(c.keys, keys...)
+	}
 	c.callCount++
+	c.readTimestamp = readTimestamp
 	for _, key := range keys {
+		c.sizeBytes += len(key)
 		c.digest += maphash.Bytes(digestSeed, key)
 	}
 }
@@ -87,7 +99,7 @@ func (t *Transaction) LockAvailable(ctx context.Context, keys [][]byte, mode sto
 		}
 	}
 	search := &lockSearch{statement: statement, mode: mode, isLocked: make(map[string]bool, len(keys)), examinedTerms: map[uint32]uint64{}}
-	order := t.waiter.earlierClaims.sortIndexes(keys)
+	order := t.waiter.earlierClaims.sortIndexes(keys, t.statement.reservation.pendingKeys)
 	orderedKeys := selectKeys(keys, order)
 	for rank := 0; rank < len(keys) && len(indexes) < maxCount; rank++ {
 		key := orderedKeys[rank]
@@ -101,7 +113,7 @@ func (t *Transaction) LockAvailable(ctx context.Context, keys [][]byte, mode sto
 		}
 	}
 	if slices.Sort(indexes); len(indexes) > 0 {
-		t.statement.claims.addCall(selectKeys(keys, indexes))
+		t.statement.claims.addCall(selectKeys(keys, indexes), t.statement.readTimestamp)
 	}
 	if t.usesLockTables || statement.readTimestamp > t.statement.readTimestamp {
 		// These locks are held already. The end of the statement has them logged, after a search for versions above the snapshot if that is due.
@@ -121,11 +133,11 @@ func selectKeys(keys [][]byte, indexes []int) [][]byte {
 }
 
 // sortIndexes returns the indexes of keys, beginning with those in c. Each key that these overtake was invisible or unavailable
-// in the attempt of c. That is unknown if it has made several calls, which may belong to different subqueries.
-func (c claimedKeys) sortIndexes(keys [][]byte) []int {
+// in the attempt of c. That is unknown if it has made several calls, which may belong to different subqueries, except for reservedKeys.
+func (c claimedKeys) sortIndexes(keys [][]byte, reservedKeys map[string]bool) []int {
 	claimed, others := []int(nil), make([]int, 0, len(keys))
 	for index, key := range keys {
-		if c.callCount == 1 && c.contains(key) {
+		if reservedKeys[string(key)] || c.callCount == 1 && c.contains(key) {
 			claimed = append(claimed, index)
 		} else {
 			others = append(others, index)
@@ -147,7 +159,9 @@ func (c claimedKeys) mayOmit(earlier claimedKeys) bool {
 func (t *Transaction) recordClaims() {
 	w := &t.waiter
 	w.hasUnusedClaims = w.hasUnusedClaims || t.statement.claims.mayOmit(w.earlierClaims)
-	w.earlierClaims = t.statement.claims
+	if t.statement.claims.callCount > 0 {
+		w.earlierClaims = t.statement.claims
+	}
 }
 
 // recordEarlierIntents must accompany each change of earlierSequence.
@@ -179,14 +193,21 @@ func (t *Transaction) skipsChangedKeys() bool {
 }
 
 // CheckShortResult follows the last LockAvailable of a statement that has got fewer keys than it asked for. It returns ErrRestartStatement
-// if one was skipped although nobody held it any more. The next attempt locks such keys.
+// if one was skipped although nobody held it any more. The next attempt locks such keys. It does the same if LockWithinLimit has kept room in vain.
 func (t *Transaction) CheckShortResult() error {
+	if t.statement.reservation.hasPassedKeys {
+		t.waiter.hasMissedClaims = true
+		return t.Fail(ErrRestartStatement)
+	}
 	if !t.statement.hasSkippedChanges || t.restartCount >= maxSkipRestartCount {
 		return nil
 	}
 	t.waiter.hasMissedRows = true
 	return t.Fail(ErrRestartStatement)
 }
+
+// HasLostClaims reports whether err stands for a loss of locks, after LockAvailable may have taken some.
+func (t *Transaction) HasLostClaims(err error) bool { return t.hasTriedClaim && isLockLoss(err) }
 
 // useCheckedLock reports whether write needs no request. The leader must know of an insert or a deletion.
 func (t *Transaction) useCheckedLock(write *bufferedWrite, key []byte) bool {
@@ -212,6 +233,7 @@ func (c *Client) getLatestTimestamp(ctx context.Context) (uint64, error) {
 
 // tryLocks is one round of LockAvailable. It adds the keys that it has locked or skipped to search.
 func (t *Transaction) tryLocks(ctx context.Context, search *lockSearch, keys [][]byte, maxCount int) error {
+	t.hasTriedClaim = true
 	candidates, ranks, maxCount := listCandidates(keys, maxCount, search.isLocked)
 	f := &flush{transaction: t, statement: search.statement, sequence: t.takeSequence(), isUnlogged: t.mayAcquire(maxCount)}
 	if !f.isUnlogged {

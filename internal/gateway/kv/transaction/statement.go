@@ -29,6 +29,8 @@ type Statement struct {
 	InsertsRows bool
 	// WaitsOnlyForRows reports that the statement calls no function that can block, such as one for an advisory lock.
 	WaitsOnlyForRows bool
+	// HasSingleClaim reports that the statement has one SKIP LOCKED clause, of one table.
+	HasSingleClaim bool
 	// SingleRowKind, unless 0, reports that the statement reads one point and nothing else, and makes such a write
 	// of it unless its pushdown program filters it out. The point may then be locked before it is read.
 	SingleRowKind storepb.WriteKind
@@ -58,6 +60,7 @@ type Statement struct {
 	// hasSkippedChanges reports that LockAvailable has skipped a key whose last holder had committed.
 	hasSkippedChanges bool
 	claims            claimedKeys
+	reservation       claimReservation
 	flushedKeyCount   int
 }
 
@@ -186,7 +189,11 @@ func (t *Transaction) sendStatement(ctx context.Context, referencedKeys [][]byte
 func (t *Transaction) RestartStatement(ctx context.Context) error {
 	statementRestarts.Inc()
 	if errors.Is(t.err, errUnusedClaims) {
-		return t.releaseStatement(ctx)
+		// Others have skipped these keys, so the next attempt tries to get them again.
+		claims := t.waiter.earlierClaims
+		err := t.releaseStatement(ctx)
+		t.waiter.earlierClaims = claims
+		return err
 	}
 	if t.statement.isRowUnqualified {
 		t.waitForLeadersRow(ctx)

@@ -67,6 +67,8 @@ type Transaction struct {
 	lockedRow lockedRow
 	// checkedLocks has some keys that the attempt has locked with LockAvailable, and that have no version above its snapshot.
 	checkedLocks writeBuffer
+	// hasTriedClaim reports that LockAvailable has sent a request.
+	hasTriedClaim bool
 	// restartCount is the number of earlier attempts of the statement.
 	restartCount int
 	// hasConflict reports that the statement has to restart. It first runs to its end and locks all its

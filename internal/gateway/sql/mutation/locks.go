@@ -11,7 +11,7 @@ import (
 
 // Locker can lock keys without waiting. *kv.Transaction implements it.
 type Locker interface {
-	LockAvailable(ctx context.Context, keys [][]byte, mode storepb.LockMode, maxCount int) (indexes []int, err error)
+	LockWithinLimit(ctx context.Context, keys [][]byte, mode storepb.LockMode, maxCount, remainingCount int) (indexes []int, err error)
 }
 
 func appendLockKey(buffer []byte, lock planner.RowLock, row []types.Datum) []byte {
@@ -67,11 +67,11 @@ func (e *Execution) lockUniqueEntries(lock planner.RowLock, row []types.Datum) {
 	}
 }
 
-// LockRows takes locks for the first maxCount of rows that are not skipped, and returns their indexes.
-func (e *Execution) LockRows(ctx context.Context, locker Locker, locks []planner.RowLock, rows [][]types.Datum, maxCount int) (locked []int, err error) {
+// LockRows takes locks for the first maxCount of rows that are not skipped, and returns their indexes. remainingCount is that of plan.RowLocker.
+func (e *Execution) LockRows(ctx context.Context, locker Locker, locks []planner.RowLock, rows [][]types.Datum, maxCount, remainingCount int) (locked []int, err error) {
 	for start := 0; start < len(rows) && len(locked) < maxCount; {
 		var indexes []int
-		indexes, start, err = lockAvailableRows(ctx, locker, locks, rows, start, maxCount-len(locked))
+		indexes, start, err = lockAvailableRows(ctx, locker, locks, rows, start, maxCount-len(locked), max(remainingCount-len(locked), 0))
 		if err != nil {
 			return nil, err
 		}
@@ -85,7 +85,7 @@ func (e *Execution) LockRows(ctx context.Context, locker Locker, locks []planner
 
 // lockAvailableRows takes the locks that skip, one table after another, for up to maxCount of the rows from
 // start on. It returns the rows that got them all, and the first row that it has not tried.
-func lockAvailableRows(ctx context.Context, locker Locker, locks []planner.RowLock, rows [][]types.Datum, start, maxCount int) (indexes []int, next int, err error) {
+func lockAvailableRows(ctx context.Context, locker Locker, locks []planner.RowLock, rows [][]types.Datum, start, maxCount, remainingCount int) (indexes []int, next int, err error) {
 	for index := start; index < len(rows); index++ {
 		indexes = append(indexes, index)
 	}
@@ -98,7 +98,7 @@ func lockAvailableRows(ctx context.Context, locker Locker, locks []planner.RowLo
 		for i, index := range indexes {
 			keys[i] = appendLockKey(nil, lock, rows[index])
 		}
-		locked, err := locker.LockAvailable(ctx, keys, lock.Mode, maxCount)
+		locked, err := locker.LockWithinLimit(ctx, keys, lock.Mode, maxCount, remainingCount)
 		if err != nil {
 			return nil, 0, err
 		}

@@ -17,7 +17,7 @@ import (
 // LockTaker takes the locks of plan steps. The Session of the expr.Context implements it.
 type LockTaker interface {
 	// LockRows is plan.RowLocker.LockRows. The offsets of locks refer to rows.
-	LockRows(locks []RowLock, rows [][]types.Datum, maxCount int) ([]int, error)
+	LockRows(locks []RowLock, rows [][]types.Datum, maxCount, remainingCount int) ([]int, error)
 	// CheckShortResult is plan.RowLocker.CheckShortResult.
 	CheckShortResult() error
 }
@@ -33,7 +33,7 @@ func (r *rowLocks) MaySkipRows() bool {
 	return slices.ContainsFunc(r.locks, func(lock RowLock) bool { return lock.WaitPolicy == SkipLocked })
 }
 
-func (r *rowLocks) LockRows(ctx *expr.Context, rowCount int, loadRow func(index int) []types.Datum, maxCount int) ([]int, error) {
+func (r *rowLocks) LockRows(ctx *expr.Context, rowCount int, loadRow func(index int) []types.Datum, maxCount, remainingCount int) ([]int, error) {
 	rows := make([][]types.Datum, rowCount)
 	for index := range rows {
 		row := loadRow(index)
@@ -45,7 +45,7 @@ func (r *rowLocks) LockRows(ctx *expr.Context, rowCount int, loadRow func(index 
 			rows[index] = append(rows[index], value)
 		}
 	}
-	return ctx.Session.(LockTaker).LockRows(r.locks, rows, maxCount)
+	return ctx.Session.(LockTaker).LockRows(r.locks, rows, maxCount, remainingCount)
 }
 
 func (r *rowLocks) CheckShortResult(ctx *expr.Context) error {

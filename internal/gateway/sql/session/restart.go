@@ -11,6 +11,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
+	"ordex.invalid/ordex.git/internal/gateway/sql/transaction"
 )
 
 const (
@@ -82,6 +83,9 @@ func (p *portal) chooseRestart(err error, mayRetryTransaction bool) restartKind 
 		return restartAtConfirmedSnapshot
 	case errors.Is(err, ddl.ErrOutdatedAssignment) && p.prepared.isQuery && p.kind == kindRead && !p.isInternal && p.transaction.MayChangeSnapshot():
 		return restartAtNewSnapshot
+	// Others have skipped those rows, and a retry would report a success without them. A block must expect 40001 for a lost lock anyway.
+	case p.transaction.GetStatus() == transaction.StatusInBlock && p.transaction.HasLostClaims(err):
+		return restartNone
 	case mayRetryTransaction && !p.isFinal && sqlerror.HasCode(err, pgerrcode.SerializationFailure) && !errors.Is(err, errParameterTypesChanged):
 		return restartTransaction
 	case mayRetryTransaction && !p.isFinal && sqlerror.HasCode(err, pgerrcode.DeadlockDetected) && p.transaction.ReleasesAllLocksOnRetry():

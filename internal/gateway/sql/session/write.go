@@ -32,9 +32,16 @@ func (p *portal) beginWrites(plan *cachedPlan) error {
 		return err
 	}
 	options := kv.Statement{IsRestartable: !p.isFinal, IsPlainInsert: isPlainInsert(plan), IsOrdered: hasLocks || isSorted, SingleRowKind: plan.Compiled.singleRowKind}
+	claimCount := 0
 	for part := range plan.ListParts {
 		options.InsertsRows = options.InsertsRows || part.Kind == planner.Insert
+		for _, lock := range part.Locks {
+			if lock.WaitPolicy == planner.SkipLocked {
+				claimCount++
+			}
+		}
 	}
+	options.HasSingleClaim = claimCount == 1
 	if plan.Mutation != nil {
 		options.EscrowUpdate = plan.Mutation.Escrow.Evaluate(&p.context)
 		options.IsEscrowUpdatePublished = options.EscrowUpdate != nil && p.transaction.IsPublished(plan.Mutation.Table)
@@ -263,8 +270,8 @@ func (h functionHost) ExpectEntry(key, valuePrefix []byte) {
 }
 
 // LockRows implements planner.LockTaker.
-func (h functionHost) LockRows(locks []planner.RowLock, rows [][]types.Datum, maxCount int) ([]int, error) {
-	indexes, err := h.execution.LockRows(h.getContext(), h.transaction.GetWrites(), locks, rows, maxCount)
+func (h functionHost) LockRows(locks []planner.RowLock, rows [][]types.Datum, maxCount, remainingCount int) ([]int, error) {
+	indexes, err := h.execution.LockRows(h.getContext(), h.transaction.GetWrites(), locks, rows, maxCount, remainingCount)
 	if err == nil {
 		err = h.transaction.AccountWrites(h.getContext(), h.execution.TakeWrittenBytes())
 	}

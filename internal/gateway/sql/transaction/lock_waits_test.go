@@ -194,3 +194,18 @@ func testReferenceAfterReinsertion(c clientPair) {
 		c.first.MustRun("ROLLBACK; DROP TABLE item_notes")
 	}
 }
+
+// Each statement needs a row of the other's earlier one, so no restart ends the deadlock.
+func TestDeadlockOfLargeStatementsTakesOneRestart(t *testing.T) {
+	t.Parallel()
+	dsns := sqltest.StartCluster(t).DSNs
+	c := clientPair{sqltest.Connect(t, dsns[0]), sqltest.Connect(t, dsns[1]), sqltest.Connect(t, dsns[1]), t, dsns[1]}
+	c.first.MustRun("CREATE SEQUENCE attempts; CREATE TABLE items (id int PRIMARY KEY, amount int); INSERT INTO items SELECT generate_series(1, 6000), 0")
+	c.first.MustRun("BEGIN; UPDATE items SET amount = 1 WHERE id = 3000")
+	c.observer.MustRun("INSERT INTO items VALUES (0, 0)")
+	c.second.MustRun("BEGIN; SELECT count(*) FROM items; UPDATE items SET amount = 1 WHERE id = 5500")
+	c.expectAfterWait(c.first, "UPDATE items SET amount = (SELECT nextval('attempts'))", "UPDATE 6001", func() {
+		c.second.Expect("UPDATE items SET amount = 2", "ERROR 40P01")
+	})
+	c.first.Expect("SELECT currval('attempts') <= 2", "t")
+}

@@ -71,7 +71,7 @@ func TestEachTaskIsClaimedOnce(t *testing.T) {
 	client.Expect("SELECT count(*), sum(claim_count) FROM tasks WHERE state = 'running'", "900|900")
 }
 
-// A restarted claim prefers newer jobs. Most cases have logged the locks of its first attempt, or earlier writes after those locks.
+// A restarted claim prefers newer jobs to those that have changed. Most cases have logged the locks of its first attempt, or earlier writes after those locks.
 func TestRestartedClaimKeepsOnlyTheJobsThatItReturns(t *testing.T) {
 	t.Parallel()
 	dsns := sqltest.StartCluster(t).DSNs
@@ -91,7 +91,7 @@ func TestRestartedClaimKeepsOnlyTheJobsThatItReturns(t *testing.T) {
 		c.second.MustRun("BEGIN; " + test.earlierStatements)
 		claim := fmt.Sprintf("SELECT count(*), max(id) < 0 FROM (SELECT id FROM jobs WHERE (SELECT pg_advisory_xact_lock(1)::text) = '' ORDER BY id LIMIT %d FOR UPDATE SKIP LOCKED) claimed", test.limit)
 		c.expectAfterWait(c.second, claim, fmt.Sprint(test.limit, "|t"), func() {
-			c.first.MustRun("DELETE FROM jobs WHERE id = 1; INSERT INTO jobs SELECT generate_series(-2000, -1)")
+			c.first.MustRun("DELETE FROM jobs WHERE id = 1; UPDATE jobs SET id = id; INSERT INTO jobs SELECT generate_series(-2000, -1)")
 			c.first.MustRun("SELECT pg_advisory_unlock(1)")
 		})
 		c.first.Expect("SELECT count(*) FROM (SELECT FROM jobs FOR UPDATE SKIP LOCKED) available", "1999")
@@ -112,4 +112,51 @@ func TestDeadlockOverAJobOfARestartedClaimIsDetected(t *testing.T) {
 	})
 	c.first.MustRun("SET lock_timeout = '20s'; BEGIN; DELETE FROM jobs WHERE id = 1600")
 	c.expectAfterWait(c.second, "DELETE FROM jobs WHERE id = 1600", "DELETE 1", func() { c.first.Expect("DELETE FROM jobs WHERE id = 5", "ERROR 40P01") })
+}
+
+// The first attempt of each claim locks the jobs 1 to limit, and restarts since job 1 is gone. Newer jobs then precede the others.
+func TestRestartedClaimReturnsTheJobsThatItHasLocked(t *testing.T) {
+	t.Parallel()
+	dsns := sqltest.StartCluster(t).DSNs
+	c := clientPair{sqltest.Connect(t, dsns[0]), sqltest.Connect(t, dsns[1]), sqltest.Connect(t, dsns[1]), t, dsns[1]}
+	c.first.MustRun("CREATE TABLE jobs (id int PRIMARY KEY); CREATE TABLE canceled_jobs (id int PRIMARY KEY)")
+	const claim = `SELECT id FROM jobs WHERE (SELECT pg_advisory_xact_lock(1)::text) = '' AND id NOT IN (TABLE canceled_jobs)
+		ORDER BY id LIMIT %d FOR UPDATE SKIP LOCKED`
+	for _, test := range []struct {
+		statement        string
+		limit            int
+		change, expected string
+	}{
+		{"SELECT id FROM (%s) claimed", 3, "", "-50\n2\n3"},
+		{"WITH deleted AS (DELETE FROM jobs WHERE id IN (%s) RETURNING id) SELECT id FROM deleted ORDER BY id", 3, "", "-50\n2\n3"},
+		{"SELECT count(*), min(id), max(id) FROM (%s) claimed", 1100, "", "1100|-50|1100"},
+		// The room for a job that matches no longer goes to a newer one.
+		{"SELECT id FROM (%s) claimed", 3, "INSERT INTO canceled_jobs VALUES (2), (3)", "-50\n-49\n-48"},
+	} {
+		c.first.MustRun(fmt.Sprintf("DELETE FROM jobs; INSERT INTO jobs SELECT generate_series(1, %d); SELECT pg_advisory_lock(1)", test.limit+5))
+		c.second.MustRun("BEGIN")
+		c.expectAfterWait(c.second, fmt.Sprintf(test.statement, fmt.Sprintf(claim, test.limit)), test.expected, func() {
+			c.first.MustRun("DELETE FROM jobs WHERE id = 1; INSERT INTO jobs SELECT generate_series(-50, -1); " + test.change)
+			c.first.MustRun("SELECT pg_advisory_unlock(1)")
+		})
+		c.first.Expect("SELECT count(*) FROM (SELECT FROM jobs FOR UPDATE SKIP LOCKED) available", "54")
+		c.second.MustRun("ROLLBACK")
+	}
+}
+
+func TestBlockReportsTheLossOfItsFirstClaim(t *testing.T) {
+	t.Parallel()
+	cluster := sqltest.StartCluster(t)
+	dsns := cluster.DSNs
+	c := clientPair{sqltest.Connect(t, dsns[1]), sqltest.Connect(t, dsns[0]), sqltest.Connect(t, dsns[1]), t, dsns[1]}
+	c.first.MustRun("CREATE TABLE jobs (id int PRIMARY KEY); CREATE TABLE workers (id int PRIMARY KEY); INSERT INTO jobs VALUES (1), (2); INSERT INTO workers VALUES (1)")
+	c.first.MustRun("BEGIN; SELECT FROM workers FOR UPDATE")
+	c.second.MustRun("BEGIN")
+	const claim = "WITH claimed AS (SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) DELETE FROM workers USING claimed RETURNING claimed.id"
+	c.expectAfterWait(c.second, claim, "ERROR 40001", func() {
+		cluster.Gateways[0].Pause()
+		defer cluster.Gateways[0].Resume()
+		// The update restarts the claim, which then presents its lost grant.
+		c.first.MustRun("DELETE FROM jobs WHERE id = 1; UPDATE workers SET id = id; COMMIT")
+	})
 }

@@ -179,6 +179,11 @@ func (t *Transaction) LogWrites(ctx context.Context) error {
 	return t.ConvertWriteError(t.writes.LogDeferredWrites(ctx))
 }
 
+// HasLostClaims reports whether err stands for a loss of locks, which may include some of SKIP LOCKED.
+func (t *Transaction) HasLostClaims(err error) bool {
+	return t.writes != nil && t.writes.HasLostClaims(err)
+}
+
 // HasChanges reports whether a commit has anything to write.
 func (t *Transaction) HasChanges() bool { return t.writes != nil || t.schemaChanges != nil }
 
