@@ -12,6 +12,9 @@ import (
 	"ordex.invalid/ordex.git/internal/base/varint"
 )
 
+// MaxHolderCount bounds Outcome.Holders. A refusal with that many may omit others.
+const MaxHolderCount = 1024
+
 // Limits of a write request.
 const (
 	// MaxKeyBytes is the length of the longest key.

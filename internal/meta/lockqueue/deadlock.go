@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
 )
 
 // edge leads to a waiting transaction, which blocks the previous one with an intent of this sequence.
@@ -49,11 +50,19 @@ func (q *Queues) listEdges(w *waiter) (holders []edge, predecessors []*waiter) {
 		return q.listExternalEdges(w.external)
 	}
 	for _, found := range w.queue.holders {
-		if next := q.findWait(found); next.waiter != nil && found.blocks(w) {
+		if next := q.findWait(found); next.waiter != nil && found.blocks(w) && !w.ignoresEscrowHolder(found) {
 			holders = append(holders, next)
 		}
 	}
 	return holders, w.listPredecessors()
+}
+
+// ignoresEscrowHolder reports an escrow holder that only other waiters have named. An escrow update waits in the mode of an
+// ordinary one, but only for those that decide it.
+func (w *waiter) ignoresEscrowHolder(found holder) bool {
+	count := len(w.reportedHolders)
+	return found.Mode == storepb.LockMode_LOCK_MODE_ESCROW && count > 0 && count < storepb.MaxHolderCount &&
+		!slices.ContainsFunc(w.reportedHolders, func(reported *storepb.LockHolder) bool { return reported.Transaction.Id == found.Transaction.Id })
 }
 
 // findWait returns the edge to the wait of a holder. Its waiter is nil if there is none.

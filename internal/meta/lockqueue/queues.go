@@ -80,6 +80,8 @@ type owner struct {
 type waiter struct {
 	*metapb.LockWaitRequest
 	queue *queue
+	// reportedHolders are those of its last call that named any.
+	reportedHolders []*storepb.LockHolder
 	// reply is final once done is closed.
 	reply *metapb.LockWaitReply
 	done  chan struct{}

@@ -210,3 +210,19 @@ func TestResolutionsOfSharedHoldersAreBoundedAndDistinct(t *testing.T) {
 		require.Len(f.t, resolvedIDs, maxResolutionCount)
 	})
 }
+
+func TestEscrowHolderBlocksOnlyTheWaitersThatNameIt(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		buildEscrowWait := func(id, holderID uint64) *metapb.LockWaitRequest {
+			request := buildRequest(id, "stock", storepb.LockMode_LOCK_MODE_NO_KEY_UPDATE, holderID)
+			request.Holders[0].Mode = storepb.LockMode_LOCK_MODE_ESCROW
+			return request
+		}
+		f.startWaits(buildEscrowWait(3, 1), buildRequest(2, "cart", updateMode, 3), buildEscrowWait(4, 2))
+		f.requireResults(results{})
+		f.Release(3)
+		f.requireResults(results{2: granted, 3: continued})
+		f.startWaits(buildRequest(2, "other", updateMode, 4))
+		f.requireResults(results{4: deadlocked})
+	})
+}

@@ -68,7 +68,11 @@ func (q *Queues) addWaiter(request *metapb.LockWaitRequest, listHolders func() [
 	target := added.queue
 
 	var reported []*owner
-	for _, found := range listHolders() {
+	holders := listHolders()
+	if len(holders) > 0 {
+		added.reportedHolders = holders
+	}
+	for _, found := range holders {
 		if !q.isReleased(found) {
 			reported = append(reported, q.addHolder(target, found))
 		}

@@ -11,7 +11,7 @@ import (
 // maxBlockers bounds the transactions in one refusal, and maxHolders its holders of the first blocked key.
 const (
 	maxBlockers = 64
-	maxHolders  = 1024
+	maxHolders  = storepb.MaxHolderCount
 )
 
 // heldKey summarizes the intents on the key of one write of a prepare.
