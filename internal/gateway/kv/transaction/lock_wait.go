@@ -11,6 +11,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/monotonic"
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 )
@@ -62,6 +63,8 @@ type statementWaits struct {
 	hasRestartedEarly bool
 	// hasMissedRows reports a restart by CheckShortResult for a changed key, and hasMissedClaims one for a claimReservation.
 	hasMissedRows, hasMissedClaims bool
+	// claimTime is that of the first request of LockAvailable, or 0.
+	claimTime monotonic.Instant
 	claimHistory
 }
 

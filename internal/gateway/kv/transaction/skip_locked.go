@@ -2,6 +2,7 @@ package transaction
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"hash/maphash"
 	"slices"
@@ -23,6 +24,8 @@ const (
 	maxInstantSkipAge = 250 * time.Millisecond
 	// maxCheckedLockCount bounds Transaction.checkedLocks, which is searched linearly.
 	maxCheckedLockCount = 128
+	// Another node aborts a transaction only after it has held its locks for longer than minAbortedClaimAge.
+	minAbortedClaimAge = time.Second
 	// maxClaimBytes bounds the keys of earlier calls in claimedKeys.
 	maxClaimBytes = 256 << 10
 )
@@ -207,7 +210,17 @@ func (t *Transaction) CheckShortResult() error {
 }
 
 // HasLostClaims reports whether err stands for a loss of locks, after LockAvailable may have taken some.
-func (t *Transaction) HasLostClaims(err error) bool { return t.hasTriedClaim && isLockLoss(err) }
+func (t *Transaction) HasLostClaims(err error) bool {
+	return t.hasTriedClaim && isLockLoss(err)
+}
+
+// confirmSlowClaims follows the last attempt. No request may have shown that the transaction was aborted while it held the keys of an earlier one.
+func (t *Transaction) confirmSlowClaims() error {
+	if t.waiter.claimTime == 0 || monotonic.Now()-t.waiter.claimTime < minAbortedClaimAge {
+		return nil
+	}
+	return t.CheckStillPending()
+}
 
 // useCheckedLock reports whether write needs no request. The leader must know of an insert or a deletion.
 func (t *Transaction) useCheckedLock(write *bufferedWrite, key []byte) bool {
@@ -233,7 +246,7 @@ func (c *Client) getLatestTimestamp(ctx context.Context) (uint64, error) {
 
 // tryLocks is one round of LockAvailable. It adds the keys that it has locked or skipped to search.
 func (t *Transaction) tryLocks(ctx context.Context, search *lockSearch, keys [][]byte, maxCount int) error {
-	t.hasTriedClaim = true
+	t.hasTriedClaim, t.waiter.claimTime = true, cmp.Or(t.waiter.claimTime, monotonic.Now())
 	candidates, ranks, maxCount := listCandidates(keys, maxCount, search.isLocked)
 	f := &flush{transaction: t, statement: search.statement, sequence: t.takeSequence(), isUnlogged: t.mayAcquire(maxCount)}
 	if !f.isUnlogged {

@@ -136,7 +136,9 @@ func (t *Transaction) endStatement(ctx context.Context, referencedKeys [][]byte,
 		err = t.checkAttempt()
 	}
 	if err == nil && t.err == nil && !isCommitNext {
-		err = t.releaseUnusedClaims(ctx)
+		if err = t.releaseUnusedClaims(ctx); err == nil {
+			err = t.confirmSlowClaims()
+		}
 	}
 	if _ = t.Fail(err); t.err != nil {
 		return false, t.err

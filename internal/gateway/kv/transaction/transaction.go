@@ -67,7 +67,7 @@ type Transaction struct {
 	lockedRow lockedRow
 	// checkedLocks has some keys that the attempt has locked with LockAvailable, and that have no version above its snapshot.
 	checkedLocks writeBuffer
-	// hasTriedClaim reports that LockAvailable has sent a request.
+	// hasTriedClaim reports that LockAvailable has sent a request, in any statement.
 	hasTriedClaim bool
 	// restartCount is the number of earlier attempts of the statement.
 	restartCount int

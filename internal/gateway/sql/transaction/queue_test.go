@@ -149,14 +149,19 @@ func TestBlockReportsTheLossOfItsFirstClaim(t *testing.T) {
 	cluster := sqltest.StartCluster(t)
 	dsns := cluster.DSNs
 	c := clientPair{sqltest.Connect(t, dsns[1]), sqltest.Connect(t, dsns[0]), sqltest.Connect(t, dsns[1]), t, dsns[1]}
-	c.first.MustRun("CREATE TABLE jobs (id int PRIMARY KEY); CREATE TABLE workers (id int PRIMARY KEY); INSERT INTO jobs VALUES (1), (2); INSERT INTO workers VALUES (1)")
-	c.first.MustRun("BEGIN; SELECT FROM workers FOR UPDATE")
-	c.second.MustRun("BEGIN")
+	c.first.MustRun("CREATE TABLE jobs (id int PRIMARY KEY); CREATE TABLE workers (id int PRIMARY KEY); INSERT INTO workers VALUES (1)")
 	const claim = "WITH claimed AS (SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) DELETE FROM workers USING claimed RETURNING claimed.id"
-	c.expectAfterWait(c.second, claim, "ERROR 40001", func() {
-		cluster.Gateways[0].Pause()
-		defer cluster.Gateways[0].Resume()
-		// The update restarts the claim, which then presents its lost grant.
-		c.first.MustRun("DELETE FROM jobs WHERE id = 1; UPDATE workers SET id = id; COMMIT")
-	})
+	// Without a second job, the next attempt sends no request that could show the loss.
+	for _, jobs := range []string{"(1)", "(1), (2)"} {
+		c.first.MustRun("INSERT INTO jobs VALUES " + jobs)
+		c.first.MustRun("BEGIN; SELECT FROM workers FOR UPDATE")
+		c.second.MustRun("BEGIN")
+		c.expectAfterWait(c.second, claim, "ERROR 40001", func() {
+			cluster.Gateways[0].Pause()
+			defer cluster.Gateways[0].Resume()
+			// The update restarts the claim.
+			c.first.MustRun("DELETE FROM jobs WHERE id = 1; UPDATE workers SET id = id; COMMIT")
+		})
+		c.second.MustRun("ROLLBACK")
+	}
 }
