@@ -146,22 +146,23 @@ func TestRestartedClaimReturnsTheJobsThatItHasLocked(t *testing.T) {
 
 func TestBlockReportsTheLossOfItsFirstClaim(t *testing.T) {
 	t.Parallel()
-	cluster := sqltest.StartCluster(t)
-	dsns := cluster.DSNs
-	c := clientPair{sqltest.Connect(t, dsns[1]), sqltest.Connect(t, dsns[0]), sqltest.Connect(t, dsns[1]), t, dsns[1]}
-	c.first.MustRun("CREATE TABLE jobs (id int PRIMARY KEY); CREATE TABLE workers (id int PRIMARY KEY); INSERT INTO workers VALUES (1)")
-	const claim = "WITH claimed AS (SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) DELETE FROM workers USING claimed RETURNING claimed.id"
 	// Without a second job, the next attempt sends no request that could show the loss.
-	for _, jobs := range []string{"(1)", "(1), (2)"} {
-		c.first.MustRun("INSERT INTO jobs VALUES " + jobs)
-		c.first.MustRun("BEGIN; SELECT FROM workers FOR UPDATE")
-		c.second.MustRun("BEGIN")
-		c.expectAfterWait(c.second, claim, "ERROR 40001", func() {
-			cluster.Gateways[0].Pause()
-			defer cluster.Gateways[0].Resume()
-			// The update restarts the claim.
-			c.first.MustRun("DELETE FROM jobs WHERE id = 1; UPDATE workers SET id = id; COMMIT")
+	for name, jobs := range map[string]string{"OneJob": "(1)", "TwoJobs": "(1), (2)"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := sqltest.StartCluster(t)
+			dsns := cluster.DSNs
+			c := clientPair{sqltest.Connect(t, dsns[1]), sqltest.Connect(t, dsns[0]), sqltest.Connect(t, dsns[1]), t, dsns[1]}
+			c.first.MustRun("CREATE TABLE jobs (id int PRIMARY KEY); CREATE TABLE workers (id int PRIMARY KEY); INSERT INTO workers VALUES (1); INSERT INTO jobs VALUES " + jobs)
+			c.first.MustRun("BEGIN; SELECT FROM workers FOR UPDATE")
+			c.second.MustRun("BEGIN")
+			const claim = "WITH claimed AS (SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) DELETE FROM workers USING claimed RETURNING claimed.id"
+			c.expectAfterWait(c.second, claim, "ERROR 40001", func() {
+				cluster.Gateways[0].Pause()
+				defer cluster.Gateways[0].Resume()
+				// The update restarts the claim.
+				c.first.MustRun("DELETE FROM jobs WHERE id = 1; UPDATE workers SET id = id; COMMIT")
+			})
 		})
-		c.second.MustRun("ROLLBACK")
 	}
 }
