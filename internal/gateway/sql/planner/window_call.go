@@ -183,6 +183,7 @@ func (b *binder) bindFrame(s *scope, node *pg.WindowDef, call *windowCall) error
 			return bound, err
 		}
 		offset, err := b.bindLimit(s, offsetNode, "ROWS")
+		offset = b.shareFrameOffset(s, offsetNode, offset)
 		call.Arguments = append(call.Arguments, cmp.Or[expr.Expr](offset, expr.NewConstant(types.Null, types.Int8)))
 		return bound, err
 	}
@@ -190,6 +191,22 @@ func (b *binder) bindFrame(s *scope, node *pg.WindowDef, call *windowCall) error
 	end, endError := bindBound(1, node.EndOffset, frameEndIsUnbounded, frameEndPrecedes)
 	call.Frame.Start, call.Frame.End = start, end
 	return cmp.Or(startError, endError)
+}
+
+// shareFrameOffset turns a volatile offset, the value of node, into a subquery. All rows and all calls of its window then have one value.
+func (b *binder) shareFrameOffset(s *scope, node *pg.Node, offset expr.Expr) expr.Expr {
+	if offset == nil || !logical.IsVolatile(offset) {
+		return offset
+	}
+	if s.frameOffsets[node] == nil {
+		inner := newScope(s)
+		value := b.slots.Define(inner.query, "offset", offset)
+		if s.frameOffsets == nil {
+			s.frameOffsets = map[*pg.Node]expr.Expr{}
+		}
+		s.frameOffsets[node] = b.addScalarSubquery(s, &boundSelect{scope: inner, targets: []target{{value: value}}})[0]
+	}
+	return s.frameOffsets[node]
 }
 
 // bindRangeOffset adds the sort key and its value at the bound, or an integer offset, to the arguments of call, and returns their order.
@@ -222,7 +239,7 @@ func (b *binder) bindRangeOffset(s *scope, node *pg.Node, call *windowCall, boun
 	if expr.HasColumn(offset) {
 		return nil, sqlerror.New(pgerrcode.InvalidColumnReference, "argument of RANGE must not contain variables")
 	}
-	offset, err = expr.NewCast(offset, offsetType, expr.Implicit)
+	offset, err = expr.NewCast(b.shareFrameOffset(s, node, offset), offsetType, expr.Implicit)
 	if err == nil && (offsetType == types.Float8 || offsetType == types.Numeric || offsetType == types.Interval) {
 		offset, err = refuseInvalidOffset(offset)
 		call.Frame.HasIntervals = offsetType == types.Interval

@@ -87,5 +87,17 @@ SELECT (SELECT id FROM agents ORDER BY price OFFSET nextval('turns') LIMIT 1) FR
 SELECT id FROM agents UNION ALL SELECT price FROM agents ORDER BY 1 OFFSET nextval('turns') LIMIT 1;
 SELECT nextval('turns');
 SELECT count(*) FROM generate_series(1, 30) i, LATERAL (SELECT id FROM agents WHERE price > -i ORDER BY price OFFSET floor(random() * 100) LIMIT 1) a;
+
+-- So are the offset of a window frame, and an uncorrelated EXISTS.
+SELECT setval('turns', 1);
+SELECT sum(i) OVER (ORDER BY i ROWS nextval('turns') PRECEDING) FROM generate_series(1, 6) i ORDER BY i;
+SELECT sum(i) OVER w, min(i) OVER w FROM generate_series(1, 6) i WINDOW w AS (ORDER BY i RANGE nextval('turns') PRECEDING) ORDER BY i;
+SELECT sum(count(*)) OVER (ORDER BY id / 9 ROWS nextval('turns') PRECEDING) FROM agents GROUP BY id / 9 ORDER BY id / 9;
+SELECT setval('turns', 1);
+SELECT count(*) FROM agents WHERE EXISTS (SELECT WHERE nextval('turns') = 2);
+SELECT count(*) FROM agents WHERE NOT EXISTS (SELECT WHERE nextval('turns') = 4);
+SELECT count(*) FROM agents WHERE EXISTS (SELECT FROM generate_series(1, 3) WHERE nextval('turns') = 5);
+SELECT count(*) FROM agents WHERE id < 0 AND EXISTS (SELECT WHERE nextval('turns') > 0);
+SELECT nextval('turns');
 DROP TABLE agents;
 DROP SEQUENCE turns;

@@ -136,7 +136,9 @@ func (o *optimizer) rewriteRelation(query *logical.Query, index int) bool {
 			relation.Join = plan.First
 		}
 	case relation.Join == plan.First:
-		return !guardsVolatileRelation(query, relation) && convertToSemiJoin(query, relation)
+		// A semi-join could evaluate an uncorrelated test for each row.
+		isSample := relation.ContainsExpression(expr.IsVolatile) && !isVolatilePerRow(relation)
+		return !isSample && !guardsVolatileRelation(query, relation) && convertToSemiJoin(query, relation)
 	}
 	return false
 }
