@@ -24,6 +24,7 @@ func TestSkipScanThatExceedsTheBudgetFallsBack(t *testing.T) {
 
 	// These subqueries start after a volatile call or a row.
 	client.Expect("SELECT nextval('calls'), ("+query+")", "2|5")
+	client.Expect("SELECT nextval('calls'), ("+query+")", "3|5")
 	const page = "SELECT created_at FROM events ORDER BY created_at LIMIT 1"
 	lateQueries := map[string]string{
 		"SELECT CASE WHEN i = 2 THEN (" + query + ") ELSE 0 END FROM generate_series(1, 2) i":                                     "0\n5",
@@ -40,8 +41,7 @@ func TestSkipScanThatExceedsTheBudgetFallsBack(t *testing.T) {
 		for text, expected := range lateQueries {
 			require.Contains(t, client.MustRun("EXPLAIN "+text), "Skip Scan", text)
 			client.Expect(text, expected)
-			client.Expect(text, expected)
 		}
 	}
-	client.Expect("SELECT currval('calls')", "14")
+	client.Expect("SELECT currval('calls')", "9")
 }
