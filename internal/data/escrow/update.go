@@ -52,10 +52,15 @@ func (u *Update) findAssignment(field int) *Assignment {
 }
 
 // Opposes reports whether u and other move a field in opposite directions.
-func (u *Update) Opposes(other *Update) bool {
+func (u *Update) Opposes(other *Update) bool { return u.hasSignProduct(other, -1) }
+
+// CompetesWith reports whether u and other change a field in the same direction.
+func (u *Update) CompetesWith(other *Update) bool { return u.hasSignProduct(other, 1) }
+
+func (u *Update) hasSignProduct(other *Update, sign int) bool {
 	return slices.ContainsFunc(u.Additions, func(addition Addition) bool {
 		counterpart := other.findAddition(addition.Field)
-		return counterpart != nil && addition.getSign()*counterpart.getSign() < 0
+		return counterpart != nil && addition.getSign()*counterpart.getSign()*sign > 0
 	})
 }
 

@@ -37,15 +37,22 @@ type escrowAcquisition struct {
 	hasFields bool
 	// isLastPoll reports that the request's wait has ended, so that a refusal is its answer.
 	isLastPoll bool
+	// hasTurn reports that the key's escrowTurn may be that of the transaction.
+	hasTurn bool
 }
 
 // lockAndReserve answers a RowRead with an escrow update. A reply without a row leaves the statement to the ordinary lock.
-func (a *acquisition) lockAndReserve(write storepb.Write) (*storepb.Outcome, error) {
+func (a *acquisition) lockAndReserve(write storepb.Write) (result *storepb.Outcome, err error) {
 	update, err := escrow.Decode(a.RowRead.EscrowUpdate)
 	if err != nil {
 		return newInvalidOutcome(err.Error()), nil
 	}
 	e := &escrowAcquisition{acquisition: a, write: write, update: update}
+	defer func() {
+		if e.hasTurn && err == nil && result.Code != storepb.Code_CODE_BLOCKED {
+			e.endTurn()
+		}
+	}()
 	for interval, isUncertain := minEscrowPollInterval, false; ; interval = min(2*interval, maxEscrowPollInterval) {
 		e.isLastPoll = a.getRemainingWait() <= 0
 		refusal, err := e.checkDelay(isUncertain)
@@ -80,7 +87,7 @@ func (e *escrowAcquisition) checkDelay(wasUncertain bool) (*storepb.Outcome, err
 	if wasUncertain {
 		refusal = e.checkUncertaintyLocked()
 	}
-	if refusal == nil && (t.mustYield(e.write.Key, e.Transaction.Id) || e.mustYieldToExcludedLocked() || e.mustYieldToUncertainLocked()) {
+	if refusal == nil && (t.mustYield(e.write.Key, e.Transaction.Id) || e.mustYieldToTurnLocked() || e.mustYieldToUncertainLocked()) {
 		refusal = e.newRefusal(nil)
 	}
 	if refusal != nil {
@@ -208,9 +215,6 @@ func (e *escrowAcquisition) admitAndReserve() (*storepb.LockedRow, escrow.Verdic
 		return row, escrow.Refused
 	}
 	locked.summary = summary
-	if waits := locked.uncertain; waits != nil && waits.excluded.transactionID == e.Transaction.Id {
-		waits.excluded = excludedWait{}
-	}
 	summary.AddReservations(append(ownReservations, escrow.Reservation{TransactionID: e.Transaction.Id, Update: e.update})...)
 	if own.update == nil {
 		// The lock may have been logged without the update, so the grant of that record must not cover it.

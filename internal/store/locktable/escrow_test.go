@@ -199,29 +199,76 @@ func TestRowGetsNoReservationWhileOthersFillTheMemory(t *testing.T) {
 	})
 }
 
-func TestUpdatesDoNotYieldWhileAnInheritedUpdateExcludesTheWaiter(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+var (
+	incrementByOne = []escrow.Addition{{Delta: escrow.NewNumber(types.NewInt(1))}}
+	fieldAssigner  = (&escrow.Update{Additions: incrementByOne, Assignments: []escrow.Assignment{{Field: 1, Value: types.NewInt(1)}}}).Encode()
+	fieldReader    = (&escrow.Update{Additions: incrementByOne, ReadFields: []int{1}}).Encode()
+)
+
+// runWithTwoFields is runWithQuantity with a second field.
+func runWithTwoFields(t *testing.T, test func(*fixture)) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		admission, _ := f.admit(100, 1, string(types.NewInt(0).AppendPacked(types.NewInt(5).AppendPacked([]byte{2}))), &storepb.PrepareRequest{})
 		f.applyLog()
 		admission.End()
 		f.commitAndResolve(100, 2)
-		additions := []escrow.Addition{{Delta: escrow.NewNumber(types.NewInt(1))}}
-		assignment := (&escrow.Update{Additions: additions, Assignments: []escrow.Assignment{{Field: 1, Value: types.NewInt(1)}}}).Encode()
+		test(f)
+	})
+}
+
+// waitForUpdate sends one request of a statement that began at startTime.
+func (f *fixture) waitForUpdate(transactionID uint64, startTime time.Time, update []byte, expected storepb.Code) {
+	f.t.Helper()
+	request := newRequest(transactionID, 1, storepb.LockEscrow, 1)
+	request.RowRead = &storepb.RowRead{MaxBytes: 100, EscrowUpdate: update}
+	request.StartTime, request.WaitMilliseconds = startTime.UnixNano(), 10
+	f.acquire(request, expected)
+}
+
+func TestUpdatesDoNotYieldWhileAnInheritedUpdateExcludesTheWaiter(t *testing.T) {
+	runWithTwoFields(t, func(f *fixture) {
 		f.ProposeLazily(mvcc.EncodeCommand(mvcc.CommandPrepare, &storepb.PrepareRequest{
 			Transaction: &storepb.Transaction{Id: 1, Snapshot: 1}, Sequence: 1, ReadTimestamp: math.MaxUint64,
 			Writes:        storepb.AppendWrite(nil, storepb.LockEscrow, newKey(1), nil),
-			EscrowUpdates: []*storepb.EscrowUpdate{{Key: newKey(1), Update: assignment}},
+			EscrowUpdates: []*storepb.EscrowUpdate{{Key: newKey(1), Update: fieldAssigner}},
 		}))
-		require.Equal(t, codeOK, f.applyLog().Code)
+		require.Equal(f.t, codeOK, f.applyLog().Code)
 		f.changeLeader()
 		f.reserve(2, 1, 1, codeOK)
-		reserve := func(transactionID uint64, sequence uint32, update []byte, expected storepb.Code) {
-			request := newRequest(transactionID, sequence, storepb.LockEscrow, 1)
-			request.RowRead = &storepb.RowRead{MaxBytes: 100, EscrowUpdate: update}
-			request.StartTime, request.WaitMilliseconds = time.Now().UnixNano(), 10
-			f.acquire(request, expected)
-		}
-		reserve(3, 1, (&escrow.Update{Additions: additions, ReadFields: []int{1}}).Encode(), codeBlocked)
-		reserve(4, 1, assignment, codeOK)
+		f.waitForUpdate(3, time.Now(), fieldReader, codeBlocked)
+		f.waitForUpdate(4, time.Now(), fieldAssigner, codeOK)
+	})
+}
+
+func TestExcludedUpdateKeepsItsTurnBetweenRequests(t *testing.T) {
+	runWithTwoFields(t, func(f *fixture) {
+		f.waitForUpdate(1, time.Now(), fieldAssigner, codeOK)
+		startTime := time.Now()
+		f.waitForUpdate(2, startTime, fieldReader, codeBlocked)
+		f.Release([]*storepb.Resolution{{TransactionId: 1}})
+		f.waitForUpdate(3, time.Now(), fieldAssigner, codeBlocked)
+		// The waiter's gateway is in a distant zone.
+		time.Sleep(2 * requeueTimeout)
+		f.waitForUpdate(3, time.Now(), fieldAssigner, codeBlocked)
+		f.waitForUpdate(2, startTime, fieldReader, codeOK)
+		require.Empty(f.t, f.escrowTurns)
+	})
+}
+
+func TestUpdateThatNeedsAllUnitsIsOvertakenOnlyBriefly(t *testing.T) {
+	runWithQuantity(t, func(_ *testing.T, f *fixture) {
+		f.reserve(1, 1, -1, codeOK)
+		startTime := time.Now()
+		f.waitForUpdate(2, startTime, encodeTotal(-5), codeBlocked)
+		time.Sleep(maxOvertakingTime)
+		f.waitForUpdate(2, startTime, encodeTotal(-5), codeBlocked)
+		// An idle holder stops nobody.
+		f.waitForUpdate(3, time.Now(), encodeTotal(-1), codeOK)
+		f.Release([]*storepb.Resolution{{TransactionId: 1}})
+		f.waitForUpdate(2, startTime, encodeTotal(-5), codeBlocked)
+		f.waitForUpdate(4, time.Now(), encodeTotal(-1), codeBlocked)
+		f.waitForUpdate(3, time.Now(), encodeTotal(-2), codeOK)
+		f.Release([]*storepb.Resolution{{TransactionId: 3}})
+		f.waitForUpdate(2, startTime, encodeTotal(-5), codeOK)
 	})
 }

@@ -1,7 +1,6 @@
 package locktable
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -24,52 +23,9 @@ type uncertainWaits struct {
 	// update is that of the last poll, at pollTime.
 	update   *escrow.Update
 	pollTime time.Time
-	// excluded has waited longest for reservations that exclude it.
-	excluded excludedWait
 	// holdStartTime is when the first opposing update passed them, in the transaction with passedID.
 	holdStartTime time.Time
 	passedID      uint64
-}
-
-// excludedWait is a request at its last poll. Later ones that would exclude it too yield to it until drainDeadline.
-type excludedWait struct {
-	transactionID           uint64
-	startTime               int64
-	update                  *escrow.Update
-	excludingIDs            []uint64
-	pollTime, drainDeadline time.Time
-}
-
-func (w *excludedWait) isActive() bool { return time.Since(w.pollTime) < requeueTimeout }
-
-// recordExclusionLocked makes the request the key's excludedWait, unless an earlier one is active. Its holders count as idle as in mustYield.
-func (e *escrowAcquisition) recordExclusionLocked(locked *lockedKey) {
-	locked.uncertain = cmp.Or(locked.uncertain, &uncertainWaits{})
-	wait := &locked.uncertain.excluded
-	if wait.isActive() && wait.startTime < e.StartTime {
-		return
-	}
-	oldestTime := time.Now()
-	for _, id := range e.excludingIDs {
-		if o := e.table.owners[id]; o == nil {
-			// An earlier leader has admitted its prepare.
-			oldestTime = time.Time{}
-		} else if o.firstSeen.Before(oldestTime) {
-			oldestTime = o.firstSeen
-		}
-	}
-	*wait = excludedWait{e.Transaction.Id, e.StartTime, e.update, e.excludingIDs, time.Now(), oldestTime.Add(computeDrainTime(e.StartTime))}
-}
-
-// mustYieldToExcludedLocked keeps a stream of assignments from starving a reader of their field, and the reverse.
-func (e *escrowAcquisition) mustYieldToExcludedLocked() bool {
-	locked := e.table.keys[string(e.write.Key)]
-	if locked == nil || locked.uncertain == nil {
-		return false
-	}
-	wait := &locked.uncertain.excluded
-	return wait.isActive() && wait.startTime < e.StartTime && time.Now().Before(wait.drainDeadline) &&
-		e.update.Excludes(wait.update) && !slices.Contains(wait.excludingIDs, e.Transaction.Id)
 }
 
 // findUnheldKeyLocked returns nil if the request's key has no lock, or one of its own transaction.
@@ -99,9 +55,7 @@ func (e *escrowAcquisition) checkUncertaintyLocked() *storepb.Outcome {
 		return nil
 	}
 	waits.update, waits.pollTime = e.update, time.Now()
-	if locked := e.table.keys[string(e.write.Key)]; locked != nil && len(e.excludingIDs) > 0 {
-		e.recordExclusionLocked(locked)
-	}
+	e.recordTurnLocked()
 	if !e.isLastPoll {
 		return e.newRefusal(nil)
 	}

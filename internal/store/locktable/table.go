@@ -47,7 +47,9 @@ type Table struct {
 	owners map[uint64]*owner
 	keys   map[string]*lockedKey
 	// queuedKeys has the keys with waiters, and waiterCount counts those without the mutex.
-	queuedKeys  map[*lockedKey]struct{}
+	queuedKeys map[*lockedKey]struct{}
+	// escrowTurns is keyed like keys.
+	escrowTurns map[string]*escrowTurn
 	waiterCount atomic.Int32
 	prepares    map[*Admission]struct{}
 	grantCount  uint64
@@ -135,7 +137,7 @@ const deletionCheck storepb.WriteKind = 0
 func New(term uint64, group *mvcc.Group, log Log, memory *Memory, fetchStatuses StatusFetcher) *Table {
 	t := &Table{
 		term: term, group: group, log: log, memory: memory, fetchStatuses: fetchStatuses,
-		owners: map[uint64]*owner{}, keys: map[string]*lockedKey{}, queuedKeys: map[*lockedKey]struct{}{},
+		owners: map[uint64]*owner{}, keys: map[string]*lockedKey{}, escrowTurns: map[string]*escrowTurn{}, queuedKeys: map[*lockedKey]struct{}{},
 		prepares: map[*Admission]struct{}{}, freezes: map[*storepb.Move]struct{}{}, unloggedResolutions: map[uint64]uint64{},
 	}
 	t.restoreOwners()
