@@ -94,6 +94,17 @@ func (t *Transaction) confirmDeferredWrites(ctx context.Context) error {
 	return t.CheckStillPending()
 }
 
+// FindLockLoss follows an error that the values of rows have caused. It returns the error of a lock that a finished statement has lost, or nil.
+func (t *Transaction) FindLockLoss(ctx context.Context) error {
+	if t.err != nil || t.visibleSequence == 0 {
+		return nil
+	}
+	if err := t.confirmDeferredWrites(ctx); isLockLoss(err) {
+		return t.Fail(err)
+	}
+	return nil
+}
+
 // LogDeferredWrites prepares the writes and locks of the finished statements under a new sequence. A rollback to an
 // earlier savepoint undoes all of that flush, and defers the savepoint's writes again. The leaders still hold their locks.
 func (t *Transaction) LogDeferredWrites(ctx context.Context) error {

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"time"
@@ -53,6 +54,10 @@ func (p *portal) start(isLast bool) error {
 		err := p.prepareAttempt(kind, attemptCount)
 		if err == nil {
 			err = p.runAttempt(isLast)
+		}
+		// The next holder of a lost lock may have written the values that caused the error.
+		if !p.isInternal && !isFirst && isRowError(err) {
+			err = cmp.Or(p.transaction.FindLockLoss(p.getContext()), err)
 		}
 		kind = p.chooseRestart(err, isFirst && attemptCount < maxAttemptCount)
 		switch kind {

@@ -146,3 +146,28 @@ func TestFailedUpdateOfAnOwnRowCallsNextvalOnce(t *testing.T) {
 		holder.Expect("ROLLBACK; SELECT nextval('counter')", fmt.Sprint("ROLLBACK\n", 2*index+2))
 	}
 }
+
+func TestLostLockOutranksTheErrorOfARow(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	other := sqltest.Connect(t, c.DSNs[1])
+	other.MustRun("CREATE TABLE accounts (id int PRIMARY KEY, balance int CHECK (balance >= 0)); INSERT INTO accounts SELECT generate_series(0, 2), 10")
+	statements := []string{
+		"UPDATE accounts SET balance = balance - 5 WHERE id + 0 = 0", "SELECT 1 / balance FROM accounts WHERE id = 1",
+		"INSERT INTO accounts SELECT 9, balance - 5 FROM accounts WHERE id = 2",
+	}
+	var holders []*sqltest.Client
+	for id := range statements {
+		holders = append(holders, sqltest.Connect(t, c.DSNs[0]))
+		holders[id].MustRun(fmt.Sprintf("BEGIN; SELECT FROM accounts WHERE id = %d FOR UPDATE; SAVEPOINT attempt", id))
+		holders[id].Expect("SELECT 1 / 0", "ERROR 22012")
+		holders[id].MustRun("ROLLBACK TO attempt")
+	}
+	c.Gateways[0].Pause()
+	other.MustRun("UPDATE accounts SET balance = 0")
+	c.Gateways[0].Resume()
+	sqltest.Connect(t, c.DSNs[0]).WaitUntil("SELECT sum(balance) FROM accounts", "0")
+	for id, statement := range statements {
+		holders[id].Expect(statement, "ERROR 40001")
+	}
+}

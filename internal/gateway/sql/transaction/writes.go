@@ -179,6 +179,14 @@ func (t *Transaction) LogWrites(ctx context.Context) error {
 	return t.ConvertWriteError(t.writes.LogDeferredWrites(ctx))
 }
 
+// FindLockLoss is kv.Transaction.FindLockLoss.
+func (t *Transaction) FindLockLoss(ctx context.Context) error {
+	if t.writes == nil {
+		return nil
+	}
+	return t.writes.FindLockLoss(ctx)
+}
+
 // HasLostClaims reports whether err stands for a loss of locks, which may include some of SKIP LOCKED.
 func (t *Transaction) HasLostClaims(err error) bool {
 	return t.writes != nil && t.writes.HasLostClaims(err)
