@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -24,7 +25,7 @@ func (s *server) previewMember(ctx context.Context, _ *metapb.Empty) (*metapb.Me
 	if err != nil {
 		return nil, err
 	}
-	entries, err := s.replica.ReadEntriesAfter(ctx, machine.GetAppliedPosition().Index)
+	entries, err := s.replica.ReadEntriesAfter(ctx, machine.GetAppliedPosition().Index, math.MaxUint64)
 	if err := cmp.Or(err, machine.Apply(entries)); err != nil {
 		return nil, err
 	}

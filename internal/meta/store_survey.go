@@ -176,12 +176,46 @@ func (s *storeSurvey) addUnreportedGroups(holders map[uint32][]uint32, topology 
 	return records
 }
 
-// mayLackMovedKeys reports whether replicas is a single one, which can have missed a lost move, while a source of that move can
-// continue from other stores. A source that is silent or has restarted cannot name its destinations.
-func (s *storeSurvey) mayLackMovedKeys(replicas []replication.Response, holders map[uint32][]uint32) bool {
-	return len(replicas) == 1 && slices.ContainsFunc(slices.Collect(maps.Values(holders)), func(storeIDs []uint32) bool {
-		return !slices.Contains(storeIDs, replicas[0].Node.ID)
+// mayLackMovedKeys reports whether the replicas of a group can have missed a lost move, whose source can continue from other stores
+// and has not named its destinations. Two replicas without a leader can both have been replaced by lost repairs.
+func mayLackMovedKeys(found replication.Survivors, holders map[uint32][]uint32, areDestinationsKnown bool) bool {
+	mayLag := len(found.Replicas) == 1 || !areDestinationsKnown && !replication.SurveyGroup(found.Replicas, 0).HasLeader
+	return mayLag && !found.IsComplete && slices.ContainsFunc(slices.Collect(maps.Values(holders)), func(storeIDs []uint32) bool {
+		return !slices.Contains(storeIDs, found.Replicas[0].Node.ID)
 	})
+}
+
+// raiseSurvivorPositions keeps a group from continuing without keys that a lost move has given it, since the source has deleted them.
+// survivors has the groups of command that are not dropped. Older clusters would count every group below its destination's
+// position as lagging, so they ignore destinations.
+func (s *storeSurvey) raiseSurvivorPositions(
+	command *metapb.BeginRecoveryCommand, survivors map[uint32]replication.Survivors, holders map[uint32][]uint32, destinations ranges.DestinationPositions,
+) {
+	getLastPosition := func(found replication.Survivors) replication.Position {
+		last := found.Replicas[0].State.GetLast()
+		return replication.Position{Term: last.GetTerm(), Index: last.GetIndex()}
+	}
+	hasVersion := s.machine.GetClusterVersion() >= version.Correctness
+	// A group that is dropped, or whose replicas may lag, cannot name all its destinations.
+	areDestinationsKnown := hasVersion && len(survivors) == len(command.Groups)
+	for groupID, found := range survivors {
+		if 2*len(found.Replicas) < placement.ReplicaCount || getLastPosition(found).Less(destinations[groupID]) {
+			areDestinationsKnown = false
+		}
+	}
+	for _, loss := range command.Losses {
+		survivor := loss.Survivor
+		found, exists := survivors[survivor.GroupId]
+		position := replication.Position{Term: survivor.Term, Index: survivor.Index}
+		if len(found.Replicas) > 0 && found.Position == position && mayLackMovedKeys(found, holders, areDestinationsKnown) {
+			position = getLastPosition(found)
+			position.Index++
+		}
+		if needed := destinations[survivor.GroupId]; hasVersion && exists && position.Less(needed) {
+			position = needed
+		}
+		survivor.Term, survivor.Index = position.Term, position.Index
+	}
 }
 
 // buildCommand closes every group, with a record that its replicas accept.
@@ -192,6 +226,7 @@ func (s *storeSurvey) buildCommand(ctx context.Context) *metapb.BeginRecoveryCom
 	command := &metapb.BeginRecoveryCommand{NewestTimestamp: dropped.Timestamp}
 	holders, destinations := s.listHolders(view.Topology), ranges.DestinationPositions{}
 	command.Groups = s.addUnreportedGroups(holders, view.Topology, dropped)
+	survivors := map[uint32]replication.Survivors{}
 	var inspections errgroup.Group
 	inspections.SetLimit(concurrentInspectionCount)
 	for groupID, storeIDs := range holders {
@@ -205,9 +240,6 @@ func (s *storeSurvey) buildCommand(ctx context.Context) *metapb.BeginRecoveryCom
 				if slices.Contains(dropped.GroupIds, groupID) {
 					// Its replica was about to be deleted. Its recorded stores may have been removed, and none has a key that it needs.
 					storeIDs = slices.Concat(reportingIDs, storeIDs)
-				} else if !found.IsComplete && found.Position == position && s.mayLackMovedKeys(found.Replicas, holders) {
-					last := found.Replicas[0].State.GetLast()
-					position = replication.Position{Term: last.GetTerm(), Index: last.GetIndex() + 1}
 				}
 			} else if slices.Contains(dropped.GroupIds, groupID) {
 				// It owned no key in the end, so it continues as an empty group, with the ranges that the search finds empty.
@@ -220,6 +252,9 @@ func (s *storeSurvey) buildCommand(ctx context.Context) *metapb.BeginRecoveryCom
 			defer s.mutex.Unlock()
 			command.NewestTimestamp = max(command.NewestTimestamp, applied.GetNewestTimestamp())
 			destinations.Add(applied.GetDestinations())
+			if !slices.Contains(dropped.GroupIds, groupID) {
+				survivors[groupID] = found
+			}
 			command.Groups = append(command.Groups, buildSurveyedRecord(view.Topology, groupID, slices.Concat(storeIDs, reportingIDs), found.Replicas))
 			command.Losses = append(command.Losses, &metapb.GroupLoss{Survivor: &metapb.Position{GroupId: groupID, Term: position.Term, Index: position.Index}})
 			command.SearchedGroupIds = append(command.SearchedGroupIds, groupID)
@@ -227,15 +262,7 @@ func (s *storeSurvey) buildCommand(ctx context.Context) *metapb.BeginRecoveryCom
 		})
 	}
 	_ = inspections.Wait() // None fails.
-	// The source of a lost move has deleted its keys, so a destination that lacks them has lost entries too. Older clusters would count
-	// every such group as lagging.
-	hasVersion := s.machine.GetClusterVersion() >= version.Correctness
-	for _, loss := range command.Losses {
-		survivor, needed := loss.Survivor, destinations[loss.Survivor.GroupId]
-		if hasVersion && (replication.Position{Term: survivor.Term, Index: survivor.Index}).Less(needed) && !slices.Contains(dropped.GroupIds, survivor.GroupId) {
-			survivor.Term, survivor.Index = needed.Term, needed.Index
-		}
-	}
+	s.raiseSurvivorPositions(command, survivors, holders, destinations)
 	lastGroupID := slices.Max(append(dropped.GroupIds, uint32(len(view.Topology.Groups))))
 	for _, record := range command.Groups {
 		lastGroupID = max(lastGroupID, record.Id)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -86,11 +85,11 @@ func (h *Host) superviseTimelines(replica *Replica) {
 	}
 }
 
-// ReadEntriesAfter returns the entries of the log that follow index, committed or not.
-func (r *Replica) ReadEntriesAfter(ctx context.Context, index uint64) ([]Entry, error) {
+// ReadEntriesAfter returns the entries of the log that follow index, committed or not. It returns more than one only within maxBytes.
+func (r *Replica) ReadEntriesAfter(ctx context.Context, index, maxBytes uint64) ([]Entry, error) {
 	var entries []Entry
 	err := r.host.runInLoop(ctx, func() error {
-		logged, err := r.log.Entries(index+1, getLastPosition(r.log).Index+1, math.MaxUint64)
+		logged, err := r.log.Entries(index+1, max(getLastPosition(r.log).Index, index)+1, maxBytes)
 		for _, entry := range logged {
 			entries = append(entries, Entry{Position: getEntryPosition(entry)})
 			if entry.GetType() == raftpb.EntryNormal {

@@ -6,6 +6,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/transport"
+	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/store/mvcc"
 )
 
@@ -14,7 +15,7 @@ func (s *server) registerRecoveryHandlers() {
 	transport.HandleProto(s.node, storepb.MethodRecover, s.recoverGroup)
 }
 
-func (s *server) inspectReplica(_ context.Context, request *storepb.InspectRequest) (*storepb.InspectReply, error) {
+func (s *server) inspectReplica(ctx context.Context, request *storepb.InspectRequest) (*storepb.InspectReply, error) {
 	reply := &storepb.InspectReply{Outcome: &storepb.Outcome{Code: storepb.Code_CODE_NOT_LEADER}, Zone: s.config.Zone}
 	if request.GroupId == 0 {
 		reply.DroppedGroups = s.readDroppedGroups()
@@ -34,7 +35,31 @@ func (s *server) inspectReplica(_ context.Context, request *storepb.InspectReque
 	}
 	applied := group.GetAppliedPosition()
 	reply.Outcome.Term, reply.Outcome.Index = applied.Term, applied.Index
-	return reply, group.Inspect(request.Spans, reply)
+	if err := group.Inspect(request.Spans, reply); err != nil {
+		return nil, err
+	}
+	if replica.GetLeader().ID == 0 {
+		reply.Destinations = slices.Concat(reply.Destinations, listLoggedDestinations(ctx, replica, applied.Index))
+	}
+	return reply, nil
+}
+
+// listLoggedDestinations returns those of the moves that end after appliedIndex. A restarted replica applies these entries, and
+// deletes the moved keys, once its group has a leader. It omits entries that have left the log.
+func listLoggedDestinations(ctx context.Context, replica *replication.Replica, appliedIndex uint64) (destinations []*storepb.Destination) {
+	const batchBytes = 1 << 20
+	for index := appliedIndex; ; {
+		entries, err := replica.ReadEntriesAfter(ctx, index, batchBytes)
+		if err != nil || len(entries) == 0 {
+			return destinations
+		}
+		for _, entry := range entries {
+			if destination := mvcc.DecodeDestination(replica.GroupID(), entry.Data); destination != nil {
+				destinations = append(destinations, destination)
+			}
+			index = entry.Position.Index
+		}
+	}
 }
 
 // recoverGroup first resolves the transactions from before the recovery, which meta has all decided. A replica may

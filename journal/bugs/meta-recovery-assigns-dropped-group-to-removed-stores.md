@@ -6,3 +6,4 @@
   The repair of those replicas starts after 20 s, and the check of the indexes gives up after 20 s.
 - **Fix:** The record of a dropped group prefers running stores, as it did already for one without a replica.
 - **Test:** `TestRecoveryAssignsADroppedGroupWithAReplicaToRunningStores`.
+- **Cost:** None. Only the order of the candidates for the record changed.

@@ -3,6 +3,8 @@ package mvcc
 import (
 	"bytes"
 
+	"google.golang.org/protobuf/proto"
+
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/store/disk"
 	"ordex.invalid/ordex.git/internal/store/layout"
@@ -45,6 +47,16 @@ func (g *Group) Inspect(spans []*storepb.Span, reply *storepb.InspectReply) erro
 		reply.FirstKeys = append(reply.FirstKeys, firstKey)
 	}
 	return cursor.Err()
+}
+
+// DecodeDestination returns the group to which a command of groupID gives keys, or nil.
+func DecodeDestination(groupID uint32, command []byte) *storepb.Destination {
+	request := &storepb.FinishMoveRequest{}
+	if len(command) == 0 || CommandKind(command[0]) != CommandFinishMove || proto.Unmarshal(command[1:], request) != nil ||
+		request.Move.GetSourceGroupId() != groupID {
+		return nil
+	}
+	return request.Destination
 }
 
 // recoverGroup stands for the lost steps that would have finished moves and deleted dropped indexes. A late copy of

@@ -91,20 +91,24 @@ func TestOldCopiesOfMetaOverwriteNothingBeforeAStoreAnswers(t *testing.T) {
 	f.returnToLatestDirectories(latestPaths)
 }
 
+func (f *fixture) partitionStoresByFirstGroup() (members, others []*cluster.Process) {
+	status := f.getStatus()
+	for _, store := range status.Stores {
+		process := f.cluster.Stores[slices.IndexFunc(f.cluster.Stores, func(process *cluster.Process) bool { return process.Address == store.Address })]
+		if slices.Contains(status.Groups[0].StoreIDs, store.ID) {
+			members = append(members, process)
+		} else {
+			others = append(others, process)
+		}
+	}
+	return members, others
+}
+
 func TestRecoveryNeedsAConfirmationForASingleReplicaAfterLostMoves(t *testing.T) {
 	f := newMetaLossFixture(t, 6, "--disable-balancer")
 	require.NoError(t, f.Split(t.Context(), "items", 12, nil))
 	f.stopMetaSurvivor()
-	status := f.getStatus()
-	var destinations, sources []*cluster.Process
-	for _, store := range status.Stores {
-		process := f.cluster.Stores[slices.IndexFunc(f.cluster.Stores, func(process *cluster.Process) bool { return process.Address == store.Address })]
-		if slices.Contains(status.Groups[0].StoreIDs, store.ID) {
-			destinations = append(destinations, process)
-		} else {
-			sources = append(sources, process)
-		}
-	}
+	destinations, sources := f.partitionStoresByFirstGroup()
 	destinations[0].Kill()
 	require.NoError(t, f.Scatter(t.Context(), "items", nil))
 	for _, member := range f.cluster.Metas[1:] {
@@ -123,6 +127,47 @@ func TestRecoveryNeedsAConfirmationForASingleReplicaAfterLostMoves(t *testing.T)
 	f.runRecovery(f.waitForPlan(func(plan *admin.RecoveryPlan) bool { return len(plan.UnreachableGroupIDs) == 0 }))
 	f.executeWithRetries("SELECT count(*) FROM items")
 	assert.Equal(t, rowCount, f.queryInteger("SELECT count(note) FROM items"))
+}
+
+func TestRecoveryWaitsForTheSuccessorsOfTwoReplacedReplicas(t *testing.T) {
+	for name, restartsSources := range map[string]bool{"sources restart": true, "sources are silent": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newMetaLossFixture(t, 6, "--disable-balancer", "--repair-delay=2s")
+			require.NoError(t, f.Split(t.Context(), "items", 12, nil))
+			f.stopMetaSurvivor()
+			destinations, sources := f.partitionStoresByFirstGroup()
+			replaced := destinations[:2]
+			for _, store := range replaced {
+				store.Kill()
+			}
+			added, err := f.cluster.AddStores(t.Context(), 3)
+			require.NoError(t, err)
+			f.waitUntil(func(status *admin.Status) bool {
+				return status.LiveStoreCount == 7 && status.UnderReplicatedGroupCount == 0 && status.UnavailableGroupCount == 0
+			})
+			require.NoError(t, f.Scatter(t.Context(), "items", nil))
+			for _, member := range f.cluster.Metas[1:] {
+				member.Pause()
+			}
+			silent := slices.Concat(destinations[2:], added, sources)
+			for _, store := range silent {
+				store.Kill()
+			}
+			f.start(replaced...)
+			if restartsSources {
+				f.start(sources...)
+				silent = silent[:len(silent)-len(sources)]
+			}
+			plan, _ := f.loseMetaQuorum()
+			require.ErrorContains(t, f.BeginRecovery(t.Context(), plan), "has lost entries too")
+
+			f.start(silent...)
+			f.waitUntil(func(status *admin.Status) bool { return status.LiveStoreCount == 9 })
+			f.runRecovery(f.waitForPlan(func(plan *admin.RecoveryPlan) bool { return len(plan.UnreachableGroupIDs) == 0 }))
+			f.executeWithRetries("SELECT count(*) FROM items")
+			assert.Equal(t, rowCount, f.queryInteger("SELECT count(note) FROM items"))
+		})
+	}
 }
 
 func TestRecoveryOfMetaCommitsWithoutAMajorityOfAnyGroup(t *testing.T) {
