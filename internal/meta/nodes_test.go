@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -58,9 +59,27 @@ func TestUpgradeWaitsForEveryNodeAndThenRefusesOldBuilds(t *testing.T) {
 		require.ErrorContains(collector, err, "store "+lastAddress+" implements cluster version")
 	}, testTimeout, describeTimeout/10)
 
+	// These sockets stand for a paused gateway that the leader has forgotten: they send the hello of the old build, and then nothing.
+	var pausedSockets []net.Conn
+	for _, address := range metaAddresses {
+		socket, err := net.Dial("tcp", address)
+		require.NoError(t, err)
+		pausedSockets = append(pausedSockets, socket)
+		_, err = socket.Write(append([]byte{'O', 'R', 'D', 'X', byte(oldVersions.Newest), 0, byte(transport.ClassControl)}, make([]byte, 9)...))
+		require.NoError(t, err)
+		_, err = socket.Read(make([]byte, 1))
+		require.NoError(t, err)
+	}
 	lastStore.Close()
 	lastStore = startNode(lastAddress, newVersions)
 	require.Equal(t, oldVersions.Newest, lastStore.GetClusterVersion())
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		_, err := client.UpgradeCluster(c.newContext())
+		require.ErrorContains(collector, err, "does not answer: stop it")
+	}, testTimeout, describeTimeout/10)
+	for _, socket := range pausedSockets {
+		require.NoError(t, socket.Close())
+	}
 	require.Eventually(t, func() bool {
 		_, err := client.UpgradeCluster(c.newContext())
 		return err == nil && lastStore.GetClusterVersion() == newVersions.Newest

@@ -83,6 +83,24 @@ func (s *server) checkFullStop(ctx context.Context) error {
 	return probes.Wait()
 }
 
+// checkPausedProcesses fails if a process without version target is connected, but does not answer. It can be a gateway that the leader
+// has forgotten or never heard. That would stay ready after the upgrade, while all its statements fail.
+func (s *server) checkPausedProcesses(ctx context.Context, target version.Cluster) error {
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	var calls errgroup.Group
+	for _, conn := range s.node.ListOlderConnections(target) {
+		calls.Go(func() error {
+			if _, err := s.node.DescribePeer(ctx, conn); err != nil && ctx.Err() != nil && conn.IsConnected() {
+				return fmt.Errorf("the process that has connected from %s lacks cluster version %d, and does not answer: stop it, or upgrade its binary",
+					conn.GetRemoteAddress(), target)
+			}
+			return nil
+		})
+	}
+	return calls.Wait()
+}
+
 func (l *leader) upgradeCluster(ctx context.Context, _ *metapb.Empty) (*metapb.ClusterVersion, error) {
 	if err := wait.Sleep(ctx, time.Until(l.gateways.getReconnectTime())); err != nil {
 		return nil, err
@@ -102,6 +120,9 @@ func (l *leader) upgradeCluster(ctx context.Context, _ *metapb.Empty) (*metapb.C
 		if node.NewestVersion < target.Version {
 			return nil, fmt.Errorf("%s implements cluster version %d, expected %d: upgrade its binary", node.Name, node.NewestVersion, target.Version)
 		}
+	}
+	if err := l.checkPausedProcesses(ctx, version.Cluster(target.Version)); err != nil {
+		return nil, err
 	}
 	active := &metapb.ClusterVersion{}
 	if err := l.propose(ctx, metapb.MethodRaiseVersion, target, active); err != nil {

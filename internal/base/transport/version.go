@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"ordex.invalid/ordex.git/internal/base/version"
 )
@@ -25,6 +26,11 @@ func (n *Node) RaiseClusterVersion(active version.Cluster) {
 	for _, c := range n.listConnections() {
 		c.checkPeer()
 	}
+}
+
+// ListOlderConnections returns the accepted connections that RaiseClusterVersion(active) would close.
+func (n *Node) ListOlderConnections(active version.Cluster) []*Conn {
+	return slices.DeleteFunc(n.listConnections(), func(c *Conn) bool { return c.isDialer || c.link.remote.versions.Newest >= active })
 }
 
 // getVersions returns the versions for a hello. Peers adopt Oldest as active, so it is version.Unknown until the node has learned it.
