@@ -5,5 +5,6 @@
 - **Cause:** A store still had a replica of a dropped group, so the survey completed the group's record with its old stores, which had been removed.
   The repair of those replicas starts after 20 s, and the check of the indexes gives up after 20 s.
 - **Fix:** The record of a dropped group prefers running stores, as it did already for one without a replica.
-- **Test:** `TestRecoveryAssignsADroppedGroupWithAReplicaToRunningStores`.
+- **Test:** `TestRecoveryAssignsADroppedGroupWithAReplicaToRunningStores`. It failed in 4 of 4 runs without the fix, once it removed the stores of one group
+  and waited for the deletion of the other replicas. Before that it failed in 1 of 4.
 - **Cost:** None. Only the order of the candidates for the record changed.

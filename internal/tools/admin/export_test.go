@@ -8,6 +8,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/replication"
 )
 
 var ListDroppedFields = listDroppedFields
@@ -21,6 +22,11 @@ func (c *Client) BeginRecovery(ctx context.Context, plan *RecoveryPlan) error {
 func (c *Client) WaitForReopening(ctx context.Context) error {
 	_, err := waitForReopening(ctx, c.getClusterStatus, nil)
 	return err
+}
+
+// HasReplica reports whether a store answers, and has entries of a group.
+func (c *Client) HasReplica(ctx context.Context, store replication.Node, groupID uint32) bool {
+	return len(replication.NewCoordinator(c.node).FindSurvivors(ctx, groupID, replication.Position{}, []replication.Node{store}).Replicas) > 0
 }
 
 // ReadRows returns the entries of a table's primary index.

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/replication"
 	"ordex.invalid/ordex.git/internal/tools/admin"
 	"ordex.invalid/ordex.git/internal/tools/cluster"
 )
@@ -344,7 +345,8 @@ func TestRecoveryFromBeforeAShrinkOpensTablesWithEmptyRanges(t *testing.T) {
 func TestRecoveryAssignsADroppedGroupWithAReplicaToRunningStores(t *testing.T) {
 	f := newMetaLossFixture(t, 6)
 	f.stopMetaSurvivor()
-	kept, holder, removed := f.cluster.Stores[:3], f.cluster.Stores[3], f.cluster.Stores[4:]
+	members, kept := f.partitionStoresByFirstGroup()
+	holder, removed, before := members[0], members[1:], f.getStatus()
 	storeIDs, err := f.FindStores(t.Context(), []string{holder.Address, removed[0].Address, removed[1].Address})
 	require.NoError(t, err)
 	holder.Kill()
@@ -354,6 +356,15 @@ func TestRecoveryAssignsADroppedGroupWithAReplicaToRunningStores(t *testing.T) {
 		<-store.Exited()
 	}
 	f.waitForDroppedGroups(kept, 3)
+	// The groups had moved to the kept stores, whose replicas would fill their records.
+	for _, group := range before.Groups {
+		isDropped := !slices.ContainsFunc(f.getStatus().Groups, func(other admin.GroupStatus) bool { return other.ID == group.ID })
+		for _, store := range before.Stores {
+			require.Eventually(t, func() bool {
+				return !isDropped || !f.HasReplica(t.Context(), replication.Node{ID: store.ID, Address: store.Address}, group.ID)
+			}, testTimeout, 100*time.Millisecond)
+		}
+	}
 	plan, _ := f.loseMetaQuorum()
 	f.start(holder)
 	require.NoError(t, f.BeginRecovery(t.Context(), plan))
