@@ -17,18 +17,21 @@ const (
 	// The subscribers of a publication of all tables would stop at a logged change of originals, so each state to restore is in a sequence, state_id.
 	createSequenceFence = `CREATE SCHEMA %[1]s;
 		CREATE UNLOGGED TABLE %[1]s.originals (id regclass PRIMARY KEY, state_id regclass, increment bigint, min bigint, max bigint, start bigint, fenced_start bigint);
-		CREATE PROCEDURE %[1]s.restore_sequences() LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$ DECLARE original record; BEGIN
+		CREATE PROCEDURE %[1]s.restore_sequences() LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$ DECLARE original record; state bigint; later_start bigint; BEGIN
 			PERFORM set_config('ordex.allow_writes', 'on', true);
 			FOR original IN SELECT * FROM %[1]s.originals JOIN pg_sequence ON seqrelid = id LOOP
 				-- This gives the sequence a new file, so that a rollback also undoes setval.
 				EXECUTE format('ALTER SEQUENCE %%s CACHE %%s', original.id, original.seqcache);
-				EXECUTE format('SELECT setval($1, last_value, is_called) FROM %%s WHERE last_value BETWEEN $2 AND $3', original.state_id) USING original.id, original.seqmin, original.seqmax;
+				EXECUTE format('SELECT setval($1, last_value, is_called) FROM %%s WHERE last_value BETWEEN $2 AND $3', original.state_id)
+					INTO state USING original.id, original.seqmin, original.seqmax;
+				later_start := nullif(original.seqstart, original.fenced_start);
 				-- A change of the type moves a bound from the limit of the former type to that of the new one.
+				-- Such a limit is the user's if the state or a later start needs it.
 				EXECUTE concat_ws(' ', 'ALTER SEQUENCE', original.id, 'CACHE', original.seqcache,
 					CASE WHEN abs(original.seqincrement::numeric) >= 9223372036854775807 THEN 'INCREMENT ' || original.increment END,
-					CASE WHEN original.seqmin IN (-32768, -2147483648, -9223372036854775808) THEN 'MINVALUE ' || original.min END,
-					CASE WHEN original.seqmax IN (32767, 2147483647, 9223372036854775807) THEN 'MAXVALUE ' || original.max END,
-					CASE WHEN original.seqstart = original.fenced_start THEN 'START ' || original.start END);
+					CASE WHEN original.seqmin IN (-32768, -2147483648, -9223372036854775808) AND least(state, later_start, original.min) = original.min THEN 'MINVALUE ' || original.min END,
+					CASE WHEN original.seqmax IN (32767, 2147483647, 9223372036854775807) AND greatest(state, later_start, original.max) = original.max THEN 'MAXVALUE ' || original.max END,
+					CASE WHEN later_start IS NULL THEN 'START ' || original.start END);
 			END LOOP;
 		END $$;`
 	// useBootstrapRole makes the fence outlast a DROP OWNED BY the role of the migration, which would otherwise drop it before it could restore the sequences.
@@ -87,11 +90,17 @@ type sequenceOptions struct{ increment, min, max, start *int64 }
 // planFence returns options of ALTER SEQUENCE, their original values, and a state, with which the sequence gives no value that the target gives.
 // CYCLE is not among them, since a later NO CYCLE of the user would look like that of the fence.
 func (d sequenceDefinition) planFence(lastValue int64) (options string, originals sequenceOptions, state sequenceValue) {
+	isAscending := d.Increment > 0
 	if !d.IsNeeded && !d.Cycles {
-		return fmt.Sprint("INCREMENT ", getExtremeIncrement(lastValue > 0)), sequenceOptions{increment: &d.Increment}, sequenceValue{lastValue, true}
+		// The increment keeps its sign, on which NO MINVALUE and NO MAXVALUE depend. It leaves the range only from a value of that sign, or from the last one.
+		exhaustedValue := min(lastValue, max(-1, d.Min))
+		if isAscending {
+			exhaustedValue = max(lastValue, min(1, d.Max))
+		}
+		return fmt.Sprint("INCREMENT ", getExtremeIncrement(isAscending)), sequenceOptions{increment: &d.Increment}, sequenceValue{exhaustedValue, true}
 	}
 	// Any other continues beyond its own range, also after TRUNCATE ... RESTART IDENTITY.
-	typeMax, isAscending := int64(math.MaxInt64)>>(64-8*d.SizeBytes), d.Increment > 0
+	typeMax := int64(math.MaxInt64) >> (64 - 8*d.SizeBytes)
 	if !d.IsNeeded && d.SizeBytes < 8 {
 		// It then cycles at each step, instead of using up the few values beyond its range.
 		options, originals.increment = fmt.Sprint("INCREMENT ", getExtremeIncrement(isAscending), " "), &d.Increment

@@ -284,6 +284,30 @@ func TestFenceKeepsLaterOptionsOfSequences(t *testing.T) {
 	}
 }
 
+func TestFailbackKeepsRangeThatTargetUses(t *testing.T) {
+	f := newFixture(t, "CREATE TABLE items (id serial PRIMARY KEY, line serial, rank smallint GENERATED ALWAYS AS IDENTITY (INCREMENT -1), slot serial)")
+	f.cutOverWithFailback()
+	f.runInBoth(`ALTER SEQUENCE items_id_seq MINVALUE -2147483648 RESTART -1000; ALTER SEQUENCE items_line_seq MINVALUE -2147483648 INCREMENT -1 START -1 RESTART;
+		ALTER SEQUENCE items_rank_seq MAXVALUE 32767 RESTART 1000; ALTER SEQUENCE items_slot_seq MINVALUE -2147483648 START -5`)
+	f.target.MustRun("INSERT INTO items DEFAULT VALUES")
+	require.NoError(t, Failback(f.ctx, f.options, 0))
+	f.assertEqualResults(sequenceOptionsQuery)
+	f.source.Expect("INSERT INTO items DEFAULT VALUES RETURNING *", "-999|-2|999|2\nINSERT 0 1")
+}
+
+func TestFenceKeepsDirectionOfSequences(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE items (id int PRIMARY KEY); CREATE SEQUENCE offsets MINVALUE -100 MAXVALUE 100; CREATE SEQUENCE debts MINVALUE -100 MAXVALUE -50;
+		CREATE SEQUENCE seats INCREMENT -1 MINVALUE 1 MAXVALUE 100; CREATE SEQUENCE levels INCREMENT -1 MAXVALUE 0`)
+	f.cutOverWithFailback()
+	for _, name := range []string{"offsets", "debts", "seats", "levels"} {
+		f.source.Expect("SELECT nextval('"+name+"')", "ERROR 2200H")
+	}
+	f.runInBoth("ALTER SEQUENCE offsets NO MAXVALUE; ALTER SEQUENCE debts NO MAXVALUE; ALTER SEQUENCE seats NO MINVALUE")
+	require.NoError(t, Failback(f.ctx, f.options, 0))
+	f.assertEqualResults(sequenceOptionsQuery)
+	f.source.Expect("SELECT nextval('offsets'), nextval('debts'), nextval('seats'), nextval('levels')", "-100|-100|100|0")
+}
+
 func TestSequenceWithoutUnusedRangeGivesOnlyItsLastValue(t *testing.T) {
 	f := newFixture(t, `CREATE TABLE items (id int GENERATED ALWAYS AS IDENTITY (MINVALUE -2147483648) PRIMARY KEY,
 		rank smallint GENERATED ALWAYS AS IDENTITY (INCREMENT -1 MAXVALUE 32767), slot smallint GENERATED ALWAYS AS IDENTITY (MINVALUE -32768 CYCLE)); INSERT INTO items DEFAULT VALUES`)
