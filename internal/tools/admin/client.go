@@ -96,9 +96,12 @@ func (c *Client) runWithKVClient(ctx context.Context, run func(*kv.Client) error
 		return err
 	}
 	defer node.Close()
-	client, err := kv.Open(ctx, node, kv.Config{DisableHotCache: true})
-	if err != nil {
+	var client *kv.Client
+	if err := callMeta(ctx, func(ctx context.Context) (err error) {
+		client, err = kv.Open(ctx, node, kv.Config{DisableHotCache: true})
 		return err
+	}); err != nil {
+		return fmt.Errorf("connect to meta: %w", err)
 	}
 	defer client.Close()
 	return run(client)
