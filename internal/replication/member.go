@@ -207,14 +207,12 @@ func (m *member) acceptsTerm(term uint64, isVoteRequest bool) bool {
 }
 
 func (m *member) receiveMessage(source link, message *raftpb.Message) {
+	m.promiseMissedEpoch(message.GetTo(), message.GetTerm())
 	if m.isStopped || message.GetTo() != m.replicaID {
 		return
 	}
 	messageType, from := message.GetType(), message.GetFrom()
 	isVoteRequest := messageType == raftpb.MsgVote || messageType == raftpb.MsgPreVote
-	if isVoteRequest {
-		m.promiseMissedEpoch(message.GetTerm())
-	}
 	if !m.acceptsTerm(message.GetTerm(), isVoteRequest) {
 		if messageType == raftpb.MsgApp {
 			m.sendJoin(source)

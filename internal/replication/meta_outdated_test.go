@@ -1,6 +1,8 @@
 package replication_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -68,6 +70,12 @@ func TestUnconfirmedMetaLeaderOverwritesNoLatestLog(t *testing.T) {
 				c.isMetaUnconfirmed.Store(true)
 				swapDisks()
 				c.extendMetaLog(30)
+				// If competing attempts have skipped an epoch, the latest member would be the source of the next.
+				for c.getEpoch(0) < expected.Epoch() {
+					c.crash(c.metas...)
+					c.start(slices.Collect(maps.Keys(otherDisks))...)
+					c.extendMetaLog(1)
+				}
 				if test.promisesEpoch {
 					c.crash(c.metas...)
 				}
@@ -93,5 +101,84 @@ func TestUnconfirmedMetaLeaderAdmitsALaggingMember(t *testing.T) {
 		c.start(c.metas[4])
 		time.Sleep(5 * time.Second)
 		assert.Equal(t, c.getLastMetaPosition(c.findLeaderMachine(0)), c.getLastMetaPosition(c.metas[4]))
+	})
+}
+
+// The member misses an epoch of the latest directories and joins it. Then it misses the same epoch of the copies.
+func TestOldCopiesDoNotOverwriteAMemberThatMissedTheSameEpoch(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		latest, others, copies := c.metas[4], c.metas[:4], map[*machine]*disk{}
+		c.kill(latest)
+		c.crash(others...)
+		for _, member := range others {
+			copies[member] = member.disk.copyAfterPowerLoss(c.random)
+		}
+		c.start(others...)
+		c.writeValues(1, 1)
+		c.start(latest)
+		c.extendMetaLog(10)
+		time.Sleep(5 * time.Second)
+		expected := c.getLastMetaPosition(latest)
+		c.kill(latest)
+		c.crash(slices.Concat(others, c.listStores())...)
+		latestDisks := map[*machine]*disk{}
+		for _, member := range others {
+			latestDisks[member] = member.disk
+		}
+
+		c.isMetaUnconfirmed.Store(true)
+		// Each formation draws its terms at random, and only higher ones could replace the entries.
+		for range 8 {
+			for _, member := range others {
+				member.disk = copies[member].copyAfterPowerLoss(c.random)
+			}
+			c.start(others...)
+			c.extendMetaLog(30)
+			// Competing attempts can skip an epoch.
+			if c.getEpoch(0) == expected.Epoch() {
+				c.start(latest)
+				time.Sleep(5 * time.Second)
+				require.Equal(t, expected, c.getLastMetaPosition(latest))
+				c.kill(latest)
+			}
+			c.crash(others...)
+		}
+		for _, member := range others {
+			member.disk = latestDisks[member]
+		}
+		c.isMetaUnconfirmed.Store(false)
+		c.start(c.listMachines()...)
+	})
+}
+
+// The copy is taken while two members are no voters, and its fifth member never starts.
+func TestCopyOfMetaAtOtherAddressesHasNoVoterInTheOriginal(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		c.kill(c.metas[3:]...)
+		time.Sleep(6 * time.Second)
+		var copies []*machine
+		var copyAddresses []string
+		for _, member := range c.metas {
+			copyAddresses = append(copyAddresses, "copy of "+member.address)
+			copies = append(copies, &machine{address: "copy of " + member.address, metaID: member.metaID, disk: member.disk.copyAfterPowerLoss(c.random)})
+		}
+		for _, address := range copyAddresses {
+			for _, store := range c.listStores() {
+				c.network.Cut(address, store.address)
+			}
+		}
+		c.start(c.metas...)
+		c.waitUntilHealthy()
+		c.metaAddresses, copyAddresses = copyAddresses, c.metaAddresses
+		c.start(copies[:4]...)
+		defer c.crash(copies...)
+		c.metaAddresses = copyAddresses
+		time.Sleep(10 * time.Second)
+
+		_, members := getReplica(copies[slices.IndexFunc(copies, func(copied *machine) bool { return findLeader([]*machine{copied}, 0) != nil })], 0).AppendMembers(nil)
+		require.Len(t, members, 5)
+		for _, member := range members {
+			assert.Equal(t, copies[member.Node.ID-1].address, member.Node.Address)
+		}
 	})
 }

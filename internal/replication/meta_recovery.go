@@ -149,9 +149,9 @@ func (r *metaRecovery) formEpoch(ctx context.Context, epoch uint32, members []No
 	for _, node := range promisedNodes {
 		members[node.ID-1] = node
 	}
+	lastVoters := deriveVoters(source.State.GetMetaRecord().GetLastVoters(), members)
 	voters := slices.DeleteFunc(members, func(node Node) bool { return node != source.Node && !slices.Contains(voterIDs, node.ID) })
 	r.replica.logger.Info("forming meta's group", "epoch", epoch, "member_count", len(promisedNodes), "voter_count", len(voters))
-	lastVoters := source.State.GetMetaRecord().GetLastVoters()
 	membership.RemovedVoters = slices.DeleteFunc(slices.Clone(lastVoters), func(voter *replicationpb.Member) bool {
 		return slices.ContainsFunc(voters, func(node Node) bool { return node.ID == voter.GetNode().GetId() })
 	})

@@ -3,6 +3,7 @@ package replication
 import (
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -18,6 +19,8 @@ const (
 	// minAbsentCount keeps the voters unchanged while only one member is down.
 	minAbsentCount = 2
 	absenceTicks   = 20
+	// derivedIDBitCount leaves 42 random bits of a Raft ID to identify its process.
+	derivedIDBitCount = 20
 )
 
 // listVoterNodeIDs returns the ascending IDs of the nodes that have a voter in membership.
@@ -60,8 +63,8 @@ func (m *member) recordLastVoters() {
 	}
 }
 
-// newAbsentVoter returns a voter for a node that does not answer. It has the node's ID in lastVoters, which only the process that
-// had it can resume. Otherwise its ID belongs to no process, and is replaced when the node returns.
+// newAbsentVoter returns a voter for a node that does not answer. It has the node's ID in lastVoters, which only one process can
+// take. Otherwise its ID belongs to no process, and is replaced when the node returns.
 func newAbsentVoter(node Node, lastVoters []*replicationpb.Member) *replicationpb.Member {
 	if i := slices.IndexFunc(lastVoters, func(voter *replicationpb.Member) bool { return decodeNode(voter.GetNode()) == node }); i >= 0 {
 		return lastVoters[i]
@@ -69,15 +72,31 @@ func newAbsentVoter(node Node, lastVoters []*replicationpb.Member) *replicationp
 	return &replicationpb.Member{ReplicaId: newReplicaID(), Node: node.encode()}
 }
 
-// promiseMissedEpoch lets a member vote in a later epoch that has kept its Raft ID while it was absent. That ID has done nothing
-// there, so the member is like any voter that has promised the epoch and then received no message.
-func (m *member) promiseMissedEpoch(term uint64) {
-	if m.groupID == metaGroupID && !m.isRestoring && getEpoch(term) > m.getMinEpoch() {
+// deriveVoters returns the voters that members have in a new epoch while they are absent. Old copies can form an epoch again, and
+// a member of the original must not pass for their voter. So each formation changes the last derivedIDBitCount bits of the IDs in
+// lastVoters, and omits those at other addresses.
+func deriveVoters(lastVoters []*replicationpb.Member, members []Node) (derived []*replicationpb.Member) {
+	for _, voter := range lastVoters {
+		if slices.Contains(members, decodeNode(voter.GetNode())) {
+			derived = append(derived, &replicationpb.Member{ReplicaId: voter.GetReplicaId() ^ (1 + rand.Uint64N(1<<derivedIDBitCount-1)), Node: voter.GetNode()})
+		}
+	}
+	return derived
+}
+
+func isDerivedID(replicaID, originalID uint64) bool {
+	return (replicaID^originalID)>>derivedIDBitCount == 0
+}
+
+// promiseMissedEpoch takes the ID to which a message of a later epoch is addressed, if that epoch has derived it from the member's
+// own. The ID has done nothing there, so the member is like any voter that has promised the epoch and then received no message.
+func (m *member) promiseMissedEpoch(replicaID, term uint64) {
+	if m.groupID == metaGroupID && isDerivedID(replicaID, m.replicaID) && !m.isStopped && !m.isRestoring && getEpoch(term) > m.getMinEpoch() {
 		m.log.PromiseEpoch(getEpoch(term))
 		if err := m.host.syncLogs(); err != nil {
 			panic(storageFailure{err})
 		}
-		m.restartWithID(m.replicaID)
+		m.restartWithID(replicaID)
 	}
 }
 

@@ -95,6 +95,9 @@ func (r *receiver) handleHeartbeats(payload []byte) error {
 func (r *receiver) receiveHeartbeat(replica *Replica, beat heartbeat) {
 	current := replica.getStatus()
 	if current.replicaID != beat.followerID {
+		if isDerivedID(beat.followerID, current.replicaID) {
+			r.offerToMember(beat.groupID, func(m *member) { m.promiseMissedEpoch(beat.followerID, beat.term) })
+		}
 		return
 	}
 	if current.term == beat.term {
