@@ -33,7 +33,9 @@ func (c *Coordinator) MarkOutdated(ctx context.Context, replica *Replica) {
 	if replica.host.runInLoop(ctx, func() error {
 		responses = slices.DeleteFunc(responses, func(response Response) bool {
 			last := decodePosition(response.State.GetLast())
-			return last.Epoch() < getEpoch(term) && replica.member.mayLoseCommits(last)
+			// The latest directories can have formed the same epoch, with other Raft IDs.
+			isMember := findMember(replica.member.configuration.membership, response.State.GetReport().GetReplicaId()) != nil
+			return (last.Epoch() < getEpoch(term) || !isMember) && replica.member.mayLoseCommits(last)
 		})
 		return nil
 	}) == nil {

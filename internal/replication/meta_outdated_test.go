@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
 	"ordex.invalid/ordex.git/internal/meta/placement"
 	"ordex.invalid/ordex.git/internal/replication"
 )
@@ -180,5 +181,65 @@ func TestCopyOfMetaAtOtherAddressesHasNoVoterInTheOriginal(t *testing.T) {
 		for _, member := range members {
 			assert.Equal(t, copies[member.Node.ID-1].address, member.Node.Address)
 		}
+	})
+}
+
+// A new leader counts the voter of an absent member as responsive.
+func TestMarkOutdatedOmitsALatestMemberOfTheSameEpoch(t *testing.T) {
+	runScenario(t, 3, func(t *testing.T, c *cluster) {
+		latest, others, otherDisks := c.metas[4], c.metas[:4], map[*machine]*disk{}
+		for _, member := range others {
+			otherDisks[member] = member.disk.copyAfterPowerLoss(c.random)
+		}
+		swapDisks := func() {
+			c.crash(c.listMachines()...)
+			for member, other := range otherDisks {
+				member.disk, otherDisks[member] = other, member.disk
+			}
+			c.start(others...)
+		}
+		c.crash(c.metas...)
+		c.start(c.metas...)
+		c.writeValues(1, 3)
+		time.Sleep(2 * time.Second)
+		latestEpoch := c.getEpoch(0)
+		c.isMetaUnconfirmed.Store(true)
+		swapDisks()
+		for c.extendMetaLog(1); c.getEpoch(0) < latestEpoch; c.extendMetaLog(1) {
+			c.crash(others...)
+			c.start(others...)
+		}
+		c.start(latest)
+		coordinator := c.network.NewEndpoint(t.Context(), "admin").NewCoordinator()
+		coordinator.MarkOutdated(t.Context(), getReplica(c.findLeaderMachine(0), 0))
+		for _, member := range c.metas {
+			responses := coordinator.Inspect(t.Context(), 0, replication.Position{}, []replication.Node{{ID: member.metaID, Address: member.address}})
+			require.Len(t, responses, 1)
+			assert.Equal(t, member != latest, responses[0].State.GetPromisedEpoch() == replicationpb.EpochsPerTimeline-1, member.address)
+		}
+
+		swapDisks()
+		c.isMetaUnconfirmed.Store(false)
+		c.start(c.listMachines()...)
+	})
+}
+
+// A restarted store answers only after a commit, so nothing could confirm a leader that refused this member.
+func TestUnconfirmedMetaLeaderAdmitsAMemberWithAnUncommittedEntryForItsQuorum(t *testing.T) {
+	runScenario(t, 3, func(_ *testing.T, c *cluster) {
+		members := c.listMetasLeaderFirst()
+		absent, others := members[0], members[1:]
+		c.crash(others...)
+		getReplica(absent, 0).ProposeAsync([]byte("{}"), func(replication.Position, []byte, error) {})
+		time.Sleep(300 * time.Millisecond)
+		c.kill(absent)
+		c.isMetaUnconfirmed.Store(true)
+		c.start(others...)
+		c.extendMetaLog(1)
+		c.kill(others[:2]...)
+		c.start(absent)
+		c.extendMetaLog(1)
+		c.isMetaUnconfirmed.Store(false)
+		c.start(c.metas...)
 	})
 }

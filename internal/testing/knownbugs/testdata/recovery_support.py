@@ -3,12 +3,13 @@ from harness import *
 
 
 class RecoveryCluster(Cluster):
-    def __init__(self, store_count=3, flags=()):
-        super().__init__(store_count, 1, ["--store-flag=--memory-limit=512MiB", "--gateway-flag=--memory-limit=512MiB", *flags])
+    def __init__(self, store_count=3, flags=(), binary=None):
+        super().__init__(store_count, 1, ["--store-flag=--memory-limit=512MiB", "--gateway-flag=--memory-limit=512MiB", *flags], binary)
 
     def start(self):
         (self.directory / "runtime").mkdir()
-        self.flags.append(f"--meta-flag=--runtime-dir={self.directory / 'runtime'}")
+        if self.binary == os.environ["ORDEX"]:
+            self.flags.append(f"--meta-flag=--runtime-dir={self.directory / 'runtime'}")
         super().start()
 
     def kill_together(self, names):
@@ -39,9 +40,15 @@ class RecoveryCluster(Cluster):
     def run_admin(self, *arguments, **options):
         return self.run_ordex("admin", *arguments, "--meta", ",".join(self.meta_addresses), timeout=120, **options)
 
+    def wait_for_meta_members(self, min_count):
+        def has_members():
+            with contextlib.suppress(subprocess.CalledProcessError):
+                return sum(member["state"] in ("leader", "follower") for member in self.get_status()["meta_members"]) >= min_count
+        wait_until(has_members, 30, f"{min_count} meta members")
+
     def stop_first_meta_member(self):
         """Kills meta-1 once it has all commits so far."""
-        wait_until(lambda: all(member["state"] in ("leader", "follower") for member in self.get_status()["meta_members"]), 30, "five meta members")
+        self.wait_for_meta_members(5)
         self.run_admin("erase", check=True)  # It returns only once every member has saved the state.
         self.kill("meta-1")
 
