@@ -9,4 +9,4 @@
   [Another fix](old-meta-copies-reach-member-that-missed-an-epoch.md) varies the ID.
 - **Rejected:** An ID for the absent member that it derives from the epoch. A paused member and its replacement at the same address could both take it, and vote twice.
 - **Test:** `TestMetaResumesWithAMemberThatMissedEpochs`, which was seen to fail without the fix, and `TestRandomMissedEpochs`.
-- **Cost:** About 200 bytes in the log for each change of meta's voters. A member of 0.4 that leads, or forms an epoch, still chooses a random ID.
+- **Cost:** About 200 bytes in the log for each change of meta's voters. A member of 0.4 that leads, or forms an epoch, [still chooses a random ID](epoch-of-previous-release-omits-absent-meta-member.md).
