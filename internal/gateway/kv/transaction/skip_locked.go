@@ -51,6 +51,8 @@ type claimedKeys struct {
 	readTimestamp uint64
 	// hasUnknownLimit reports a call of LockWithinLimit without a remainingCount.
 	hasUnknownLimit bool
+	// areReleased reports that a restart after errUnusedClaims has released keys.
+	areReleased bool
 	// digest is the sum of the hashes of the keys of all calls.
 	digest uint64
 }
@@ -59,7 +61,7 @@ type claimedKeys struct {
 type claimHistory struct {
 	// claimStart is the start of the statement at its first LockAvailable, or nil.
 	claimStart *Savepoint
-	// earlierClaims are those of the previous attempt, whose locks the statement still holds, except after errUnusedClaims.
+	// earlierClaims are those of the previous attempt, whose locks the statement still holds unless areReleased.
 	earlierClaims claimedKeys
 	// earlierSequence is the last one of the attempts that were undone with their locks kept, or that of a LockAvailable request with unreported locks.
 	earlierSequence uint32
@@ -161,7 +163,7 @@ func (c claimedKeys) mayOmit(earlier claimedKeys) bool {
 // recordClaims follows each attempt. It notes whether the statement may hold keys that an earlier one has claimed and this one has not.
 func (t *Transaction) recordClaims() {
 	w := &t.waiter
-	w.hasUnusedClaims = w.hasUnusedClaims || t.statement.claims.mayOmit(w.earlierClaims)
+	w.hasUnusedClaims = w.hasUnusedClaims || !w.earlierClaims.areReleased && t.statement.claims.mayOmit(w.earlierClaims)
 	if t.statement.claims.callCount > 0 {
 		w.earlierClaims = t.statement.claims
 	}

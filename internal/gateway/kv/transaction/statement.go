@@ -193,6 +193,7 @@ func (t *Transaction) RestartStatement(ctx context.Context) error {
 	if errors.Is(t.err, errUnusedClaims) {
 		// Others have skipped these keys, so the next attempt tries to get them again.
 		claims := t.waiter.earlierClaims
+		claims.areReleased = true
 		err := t.releaseStatement(ctx)
 		t.waiter.earlierClaims = claims
 		return err

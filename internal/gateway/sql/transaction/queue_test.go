@@ -144,6 +144,29 @@ func TestRestartedClaimReturnsTheJobsThatItHasLocked(t *testing.T) {
 	}
 }
 
+// The third attempt follows the release of all claims. It finds no job, and restarts for another row.
+func TestClaimRestartsAfterItHasReleasedItsJobs(t *testing.T) {
+	t.Parallel()
+	dsns := sqltest.StartCluster(t).DSNs
+	c := clientPair{sqltest.Connect(t, dsns[0]), sqltest.Connect(t, dsns[1]), sqltest.Connect(t, dsns[1]), t, dsns[1]}
+	c.first.MustRun(`CREATE SEQUENCE attempts CACHE 1; CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs SELECT generate_series(1, 1100);
+		CREATE TABLE totals (id int PRIMARY KEY, job_count int); INSERT INTO totals VALUES (1, 0); SELECT pg_advisory_lock(1), pg_advisory_lock(3)`)
+	// Each attempt first waits for the advisory lock with its number. Only the first two see jobs.
+	const claim = `WITH attempt AS MATERIALIZED (SELECT number, pg_advisory_xact_lock(number) FROM nextval('attempts') number)
+		UPDATE totals SET job_count = job_count + (SELECT count(*) FROM
+			(SELECT FROM jobs WHERE (SELECT number FROM attempt) < 3 ORDER BY id LIMIT 1100 FOR UPDATE SKIP LOCKED) claimed) WHERE id > 0`
+	c.second.MustRun("BEGIN")
+	c.expectAfterWait(c.second, claim, "UPDATE 1", func() {
+		c.first.MustRun("UPDATE totals SET job_count = 1; INSERT INTO jobs VALUES (0); UPDATE jobs SET id = id")
+		c.first.MustRun("SELECT pg_advisory_unlock(1)")
+		c.observer.WaitUntil("SELECT objid FROM pg_locks WHERE NOT granted", "3")
+		c.first.MustRun("UPDATE totals SET job_count = 2")
+		c.first.MustRun("SELECT pg_advisory_unlock(3)")
+	})
+	c.second.Expect("SELECT job_count, currval('attempts') FROM totals", "2|4")
+	c.first.Expect("SELECT count(*) FROM (SELECT FROM jobs FOR UPDATE SKIP LOCKED) available", "1101")
+}
+
 func TestBlockReportsTheLossOfItsFirstClaim(t *testing.T) {
 	t.Parallel()
 	// Without a second job, the next attempt sends no request that could show the loss.
