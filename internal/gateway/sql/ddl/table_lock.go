@@ -185,14 +185,15 @@ func (s *statement) lockChangedTables() error {
 			change.requireNoWritesAfter(timestamp)
 		}
 	}
-	// A writer of a parent that went on to wait for a locked table would deadlock with the commit. The parent's other children continue.
-	if slices.ContainsFunc(slices.Collect(maps.Values(s.changes)), func(change *pendingChange) bool { return change.lockTimestamp != 0 }) {
-		parentIDs := s.listUnlockedTables(func(change *pendingChange) bool { return change.isOnlyReferenced })
-		if err := s.lockObjects(s.ctx, metapb.ModeShareRowExclusive, parentIDs...); err != nil {
-			return err
-		}
+	if err := s.lockDescriptors(s.listUnlockedTables(func(*pendingChange) bool { return true })...); err != nil {
+		return err
 	}
-	return s.lockDescriptors(s.listUnlockedTables(func(*pendingChange) bool { return true })...)
+	// A writer of a parent that went on to wait for a locked table would deadlock with the commit. The parent's other children continue.
+	parentIDs := s.listUnlockedTables(func(change *pendingChange) bool { return change.isOnlyReferenced })
+	if len(parentIDs) == 0 || !slices.ContainsFunc(slices.Collect(maps.Values(s.changes)), func(change *pendingChange) bool { return change.lockTimestamp != 0 }) {
+		return nil
+	}
+	return s.host.DelayWriters(s.ctx, parentIDs...)
 }
 
 // waitForRemainingWriters precedes the commit. It locks the parents of new foreign keys that no statement has read.

@@ -25,6 +25,8 @@ const (
 // Host is the SQL transaction to which a Transaction belongs.
 type Host interface {
 	SequenceAssigner
+	// DelayWriters makes the writers of tables wait, except those for which a later LockObjects waits.
+	DelayWriters(ctx context.Context, tableIDs ...uint32) error
 	// GetReader returns the reader at the transaction's snapshot.
 	GetReader() *kv.Reader
 	// GetWrites returns the transaction's writes, which it begins if there are none.

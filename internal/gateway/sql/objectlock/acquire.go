@@ -26,6 +26,9 @@ type Request struct {
 	Mode      metapb.ObjectLockMode
 	// SurvivesSavepointRollback applies to a weak Mode, and makes Holder.RollBackTo keep the locks.
 	SurvivesSavepointRollback, IsNowait bool
+	// IsYielding applies to a strong Mode that only serves to avoid deadlocks. While the holder waits for another lock, those for which
+	// it waits may pass this one. IsHeld ignores it.
+	IsYielding bool
 	// Timeout, unless 0, bounds the wait.
 	Timeout time.Duration
 }
@@ -33,7 +36,8 @@ type Request struct {
 // Acquire takes the locks of request. The gateway's view then has all commits of their previous holders.
 func (h *Holder) Acquire(ctx context.Context, request Request) error {
 	objectIDs := slices.DeleteFunc(slices.Clone(request.ObjectIDs), func(id uint32) bool {
-		return h.IsHeld(id, request.Mode) || request.Mode.IsWeak() && h.TryAcquireLocally(id, request.Mode, request.SurvivesSavepointRollback)
+		return h.IsHeld(id, request.Mode) || request.IsYielding && coversObject(h.yielding, id, request.Mode) ||
+			request.Mode.IsWeak() && h.TryAcquireLocally(id, request.Mode, request.SurvivesSavepointRollback)
 	})
 	if len(objectIDs) == 0 {
 		return nil
@@ -46,6 +50,9 @@ func (h *Holder) Acquire(ctx context.Context, request Request) error {
 	}
 	a := &acquisition{Request: request, holder: h, owner: h.owner.Load(), ctx: ctx, lock: lock}
 	err := a.run()
+	if a.hasYielded {
+		err = a.endYield(err)
+	}
 	if a.endWait != nil {
 		a.endWait()
 	}
@@ -55,6 +62,10 @@ func (h *Holder) Acquire(ctx context.Context, request Request) error {
 	if err != nil {
 		a.owner.ReleaseObjectLocks([]uint64{lock.Number})
 		return err
+	}
+	if request.IsYielding {
+		h.yielding = append(h.yielding, lock)
+		return nil
 	}
 	h.logged = append(h.logged, lock)
 	if request.Mode.IsWeak() {
@@ -78,6 +89,8 @@ type acquisition struct {
 	endWait func()
 	// timestamp follows the last change of lock to QUEUED or GRANTED.
 	timestamp uint64
+	// hasYielded reports that the holder's yielding locks may be queued again.
+	hasYielded bool
 }
 
 func (a *acquisition) run() error {
@@ -132,10 +145,13 @@ func (a *acquisition) changeState(state metapb.ObjectLockState) (isGranted bool,
 // as a holder has been open for longer, which makes its timely end unlikely.
 func (a *acquisition) waitUntilReady(drainTimeout time.Duration) error {
 	request := &metapb.ObjectLockWaitRequest{
-		OwnerId: a.lock.OwnerId, Number: a.lock.Number, TransactionId: a.holder.getTransactionID(), QueuedTimestamp: a.timestamp, IsNowait: a.IsNowait,
+		OwnerId: a.lock.OwnerId, Number: a.lock.Number, TransactionId: a.holder.getTransactionID(), QueuedTimestamp: a.timestamp,
 		HeldLocks: a.holder.describeLocks(isAnyLock),
 	}
 	for deadline := time.Now().Add(drainTimeout); ; request.MayBlock, request.HeldLocks = true, nil {
+		// The wait joins the search for deadlocks only after the yield. This call already moves it ahead of the requests that the holder blocks.
+		mustYield := len(a.holder.yielding) > 0 && !a.hasYielded
+		request.IsNowait = a.IsNowait || mustYield
 		ctx, cancel := a.ctx, func() {}
 		if drainTimeout != 0 {
 			ctx, cancel = context.WithDeadlineCause(ctx, deadline, errDrainTimeout)
@@ -154,6 +170,11 @@ func (a *acquisition) waitUntilReady(drainTimeout time.Duration) error {
 			return ErrNotAvailable
 		case a.endWait == nil:
 			a.ctx, a.endWait = a.owner.BeginWait(a.ctx, a.Timeout)
+		}
+		if mustYield {
+			if err := a.yield(); err != nil {
+				return err
+			}
 		}
 		if drainTimeout != 0 && !request.MayBlock && time.Duration(reply.MaxHolderAge) > drainTimeout {
 			return errDrainTimeout

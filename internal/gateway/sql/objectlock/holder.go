@@ -24,7 +24,9 @@ type Holder struct {
 	// lastNumber numbers the locks of the session. lastStrongNumber is that of its last request for a strong one.
 	lastNumber, lastStrongNumber uint64
 	// logged has the granted locks in meta's log. A weak one is also in weakLocks, with the same number.
-	logged   []*metapb.ObjectLock
+	logged []*metapb.ObjectLock
+	// yielding has those with Request.IsYielding instead.
+	yielding []*metapb.ObjectLock
 	releases wait.Notifier
 
 	// mutex guards the remaining fields, which the session's goroutine may read without it.
@@ -75,7 +77,11 @@ func (h *Holder) IsHeld(objectID uint32, mode metapb.ObjectLockMode) bool {
 		// Each weak mode covers the lower ones.
 		return slices.ContainsFunc(h.weakLocks, func(lock weakLock) bool { return lock.objectID == objectID && lock.mode >= mode })
 	}
-	return slices.ContainsFunc(h.logged, func(lock *metapb.ObjectLock) bool { return lock.HasObject(objectID) && lock.Mode.Covers(mode) })
+	return coversObject(h.logged, objectID, mode)
+}
+
+func coversObject(locks []*metapb.ObjectLock, objectID uint32, mode metapb.ObjectLockMode) bool {
+	return slices.ContainsFunc(locks, func(lock *metapb.ObjectLock) bool { return lock.HasObject(objectID) && lock.Mode.Covers(mode) })
 }
 
 // TryAcquireLocally takes a weak lock without a call. It reports false if a conflicting lock is announced.
@@ -135,14 +141,15 @@ func (h *Holder) release(savepoint Savepoint, keepsWeakLock func(weakLock) bool,
 		h.releases.Notify()
 	}
 	var numbers []uint64
-	h.logged = slices.DeleteFunc(h.logged, func(lock *metapb.ObjectLock) bool {
+	isReleased := func(lock *metapb.ObjectLock) bool {
 		if lock.Number <= uint64(savepoint) || slices.ContainsFunc(lock.ObjectIds, keepsStrongLock) ||
 			slices.ContainsFunc(h.weakLocks, func(kept weakLock) bool { return kept.number == lock.Number }) {
 			return false
 		}
 		numbers = append(numbers, lock.Number)
 		return true
-	})
+	}
+	h.logged, h.yielding = slices.DeleteFunc(h.logged, isReleased), slices.DeleteFunc(h.yielding, isReleased)
 	if len(numbers) > 0 {
 		h.owner.Load().ReleaseObjectLocks(numbers)
 	}

@@ -32,6 +32,11 @@ func (t *Transaction) LockObjects(ctx context.Context, mode metapb.ObjectLockMod
 	return t.acquireLocks(ctx, objectlock.Request{ObjectIDs: objectIDs, Mode: mode})
 }
 
+// DelayWriters implements ddl.Host.
+func (t *Transaction) DelayWriters(ctx context.Context, tableIDs ...uint32) error {
+	return t.acquireLocks(ctx, objectlock.Request{ObjectIDs: tableIDs, Mode: metapb.ModeShareRowExclusive, IsYielding: true})
+}
+
 func (t *Transaction) acquireLocks(ctx context.Context, request objectlock.Request) error {
 	if err := t.prepareLockWait(ctx); err != nil {
 		return err

@@ -59,6 +59,7 @@ func TestConcurrentSchemaChanges(t *testing.T) {
 		"a migration without a copy ignores writes":       testMigrationWithoutCopy,
 		"a new child locks its parent only for a read":    testNewChildLocksParent,
 		"a locked table stops its parent's writers":       testParentWriterWaitsForLockedChild,
+		"a user of a new parent may go on to write it":    testParentUserPassesWaitingMigration,
 		"the first statement locks a new child's parent":  testFirstStatementLocksParent,
 		"a later reference tolerates the parent's writes": testLaterReferenceToleratesWrites,
 		"a key check leaves the transaction's catalog":    testKeyCheckKeepsCatalog,
@@ -192,6 +193,29 @@ func testParentWriterWaitsForLockedChild(c clientPair) {
 		c.second.MustRun("BEGIN")
 		c.expectAfterWait(c.second, "INSERT INTO parents VALUES (3); INSERT INTO notes VALUES (3); COMMIT", "INSERT 0 1\nINSERT 0 1\nCOMMIT", func() {
 			c.first.Expect("COMMIT", "COMMIT")
+		})
+	}
+}
+
+// The migration's stronger lock waits for the user, but not for the transaction that begins by writing the parent.
+func testParentUserPassesWaitingMigration(c clientPair) {
+	writer := c.connect()
+	for _, test := range []struct{ use, ending string }{
+		{"SELECT FROM parents WHERE id = 2 FOR UPDATE", "COMMIT"},
+		{"INSERT INTO children VALUES (1)", "COMMIT"},
+		{"INSERT INTO children VALUES (1)", "SELECT FROM parents; COMMIT"},
+		{"INSERT INTO children VALUES (1)", "ALTER TABLE children ADD body text; COMMIT"},
+	} {
+		c.first.MustRun("DROP TABLE IF EXISTS notes; " + createFamily + "; CREATE TABLE notes (parent_id int)")
+		c.first.MustRun("BEGIN; ALTER TABLE notes ADD FOREIGN KEY (parent_id) REFERENCES parents NOT VALID")
+		c.second.MustRun("BEGIN; " + test.use)
+		writer.MustRun("BEGIN")
+		c.expectAfterWait(writer, "INSERT INTO parents VALUES (3); INSERT INTO notes VALUES (3); COMMIT", "INSERT 0 1\nINSERT 0 1\nCOMMIT", func() {
+			var running sync.WaitGroup
+			defer running.Wait()
+			running.Go(func() { c.second.Expect("DELETE FROM parents WHERE id = 2; COMMIT", "DELETE 1\nCOMMIT") })
+			c.waitForWaiters(2)
+			c.first.MustRun(test.ending)
 		})
 	}
 }
