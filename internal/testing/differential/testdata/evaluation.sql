@@ -99,5 +99,17 @@ SELECT count(*) FROM agents WHERE NOT EXISTS (SELECT WHERE nextval('turns') = 4)
 SELECT count(*) FROM agents WHERE EXISTS (SELECT FROM generate_series(1, 3) WHERE nextval('turns') = 5);
 SELECT count(*) FROM agents WHERE id < 0 AND EXISTS (SELECT WHERE nextval('turns') > 0);
 SELECT nextval('turns');
+
+-- The LIMIT and OFFSET of a branch that is not taken are not evaluated.
+SELECT CASE WHEN i > 0 THEN (SELECT id FROM agents ORDER BY price OFFSET i - 1 LIMIT 1) END FROM generate_series(0, 2) i ORDER BY i;
+SELECT CASE WHEN i > 0 THEN (SELECT id FROM agents ORDER BY id OFFSET 4 / i LIMIT 1 FOR UPDATE) END FROM generate_series(0, 2) i ORDER BY i;
+SELECT CASE WHEN 0 > 0 THEN (SELECT id FROM agents ORDER BY price OFFSET 0 - 1 LIMIT 1) END;
+SELECT i FROM generate_series(-1, 1) i WHERE i < 0 OR EXISTS (SELECT FROM agents LIMIT i) ORDER BY i;
+SELECT i FROM generate_series(-1, 2) i WHERE i < 0 OR (SELECT sum(id) FROM (SELECT id FROM agents ORDER BY id LIMIT i) a) > 2 ORDER BY i;
+SELECT (SELECT id FROM agents WHERE i > 0 LIMIT i) FROM generate_series(-1, 0) i;
+SELECT setval('turns', 1);
+SELECT CASE WHEN i > 0 THEN (SELECT id FROM agents WHERE id > i ORDER BY id OFFSET nextval('turns') LIMIT 1) END FROM generate_series(0, 2) i ORDER BY i;
+(SELECT id FROM agents ORDER BY id LIMIT nextval('turns')) UNION ALL (SELECT id FROM agents ORDER BY id LIMIT nextval('turns')) ORDER BY 1;
+SELECT nextval('turns');
 DROP TABLE agents;
 DROP SEQUENCE turns;

@@ -79,7 +79,8 @@ func (q *Query) IsDeterministic() bool {
 // CanFail reports whether some table contents make an expression of q fail.
 func (q *Query) CanFail() bool {
 	return q.ContainsExpression(expr.CanFail) || q.ContainsQuery(func(q *Query) bool {
-		return slices.ContainsFunc(q.Relations, func(r *Relation) bool {
+		// A LIMIT or an OFFSET fails if it is negative.
+		return !GetInputSlots(q.Limit, q.Offset).IsEmpty() || slices.ContainsFunc(q.Relations, func(r *Relation) bool {
 			return r.Shared != nil || r.Join == plan.Single && !r.Query.IsScalarAggregate()
 		})
 	})

@@ -113,7 +113,7 @@ func (p *pipeline) emitJoin(choice *joinChoice, isFirst bool) {
 		p.add(node.Values)
 	case node.Generate != nil:
 		p.add(&plan.Generate{Generator: cmp.Or(choice.generator, node.Generate.Generator), Slots: node.Generate.Slots})
-	case node.Join == plan.Inner && isFirst && !hasScalarAggregate(choice.child):
+	case node.Join == plan.Inner && isFirst && !hasScalarAggregate(choice.child) && !p.guardsBounds(choice.child.graph.query):
 		p.emitQuery(choice.child)
 	default:
 		nested := p.buildNested(choice)
@@ -124,6 +124,17 @@ func (p *pipeline) emitJoin(choice *joinChoice, isFirst bool) {
 // hasScalarAggregate reports whether the plan emits a row even if the pipeline has none so far,
 // and loses the slots that the pipeline has written.
 func hasScalarAggregate(p *queryPlan) bool { return p.graph.query.IsScalarAggregate() }
+
+// guardsBounds reports whether a filter so far must keep the LIMIT and OFFSET of query from failing or calling a volatile function.
+// A plan.Limit in the same pipeline would evaluate them even without a row.
+func (p *pipeline) guardsBounds(query *logical.Query) bool {
+	needsGuard := func(bound expr.Expr) bool {
+		count, isConstant := getConstantCount(bound)
+		return bound != nil && (expr.HasColumn(bound) || logical.IsVolatile(bound) || query.IsMaterialized && (!isConstant || count < 0))
+	}
+	return (needsGuard(query.Limit) || needsGuard(query.Offset)) &&
+		slices.ContainsFunc(p.steps, func(step plan.Step) bool { _, isFilter := step.(*plan.Filter); return isFilter })
+}
 
 func (p *pipeline) emitHashJoin(choice *joinChoice) {
 	build := p.newRootPipeline()
