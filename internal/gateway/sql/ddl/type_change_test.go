@@ -61,3 +61,17 @@ func TestTypeChangeOmitsCastsThatRefuseIntendedValues(t *testing.T) {
 	client.Expect("INSERT INTO prices VALUES (5000000000, 0.19)", "INSERT 0 1")
 	client.Expect("INSERT INTO prices VALUES (1, 0.2)", "ERROR 23514")
 }
+
+// PostgreSQL refuses both changes.
+func TestTypeChangeKeepsIndexesThatHaveTheSameMeaning(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	client.MustRun(`CREATE TYPE phase AS ENUM ('open', 'done'); CREATE TABLE tasks (id int, state varchar, width int);
+		CREATE UNIQUE INDEX ON tasks (nullif(state, 'done')); CREATE UNIQUE INDEX ON tasks (id) WHERE nullif(state, 'open') IS NOT NULL;
+		CREATE UNIQUE INDEX ON tasks (left('abc', width::int))`)
+	client.MustRun("ALTER TABLE tasks ALTER state TYPE phase USING state::phase, ALTER width TYPE numeric")
+	client.Expect("INSERT INTO tasks VALUES (1, 'open', 1), (1, 'done', 2), (2, 'done', 3)", "INSERT 0 3")
+	for _, row := range []string{"3, 'open', 0", "2, 'done', 0", "3, 'done', 4"} {
+		client.Expect("INSERT INTO tasks VALUES ("+row+")", "ERROR 23505")
+	}
+}

@@ -17,6 +17,7 @@ import (
 // typeChange has one expression as it is bound before and after the change.
 type typeChange struct {
 	ctx               *expr.Context
+	root              *pg.Node
 	previous, current *binder
 	// isWritten has the casts that the change has added, and their operands. Neither is cast again.
 	isWritten map[*pg.Node]bool
@@ -109,8 +110,14 @@ func (c *typeChange) listBranchCasts(node *pg.Node) (casts []implicitCast) {
 		c.isBound(node) && (oldType == newType || isWidened || isUnpaddedText(oldType) && isUnpaddedText(newType)) {
 		return nil
 	}
+	// Among the text types, that of the first branch wins. In a CASE that is ELSE, whose literal or NULL has been stored as a char(n).
+	first := branches[0]
+	if node.GetCaseExpr() != nil {
+		first = node.GetCaseExpr().Defresult
+	}
+	keepsPadding := oldType.Kind == types.KindBpchar && isUnpaddedText(newType) && c.previous.nodeTypes[first] == types.Unknown
 	for _, branch := range branches {
-		if own := c.previous.nodeTypes[branch]; own != types.Unknown && own != oldType {
+		if own := c.previous.nodeTypes[branch]; own != types.Unknown && (own != oldType || keepsPadding && c.hasNewType(branch)) {
 			casts = append(casts, implicitCast{branch, oldType})
 		}
 	}

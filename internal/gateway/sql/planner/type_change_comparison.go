@@ -92,7 +92,9 @@ func (c *typeChange) listComparisonCasts(node *pg.Node) (casts []implicitCast) {
 	if len(lefts) == 0 || len(lefts) != len(rights) {
 		lefts, rights = []*pg.Node{operation.Lexpr}, []*pg.Node{operation.Rexpr}
 	}
-	isEquality := (operator == "=" || operator == "<>") && operation.Kind != pg.A_Expr_Kind_AEXPR_NULLIF
+	// The result of NULLIF has the type of its operand, which matters unless it is a whole key or only tested for NULL.
+	isEquality := (operator == "=" || operator == "<>") && (operation.Kind != pg.A_Expr_Kind_AEXPR_NULLIF || node == c.root ||
+		containsNode(func(part *pg.Node) bool { return part.GetNullTest().GetArg() == node }, c.root))
 	for i := range lefts {
 		left, right := c.describeOperand(lefts[i]), c.describeOperand(rights[i])
 		switch operation.Kind {
