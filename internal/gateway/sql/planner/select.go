@@ -124,6 +124,9 @@ func (b *binder) bindSelectClauses(parent *scope, node *pg.SelectStmt) (*boundSe
 		return nil, err
 	}
 	b.sequenceSettingChanges(result)
+	if s.query.IsGrouped {
+		repeatVolatileSource(s.query)
+	}
 	if err := b.expandGroupingSets(result); err != nil {
 		return nil, err
 	}

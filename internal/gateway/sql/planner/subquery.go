@@ -44,6 +44,7 @@ func (b *binder) bindSubquery(s *scope, node *pg.SubLink, isNegated, treatsNullA
 		return nil, newError(node.Location, pgerrcode.SyntaxError, "subquery must return only one column")
 	}
 	b.subqueryNames[node] = result.targets[0].name
+	repeatVolatileSource(result.query)
 	result.query, err = b.guardScalarSubquery(s, result.query)
 	if err != nil {
 		return nil, err
@@ -63,6 +64,7 @@ func (b *binder) bindRowSubquery(s *scope, node *pg.SubLink, fieldCount int) ([]
 	if err := checkColumnCount(node, len(result.targets), fieldCount); err != nil {
 		return nil, err
 	}
+	repeatVolatileSource(result.query)
 	result.query, err = b.guardScalarSubquery(s, result.query)
 	if err != nil {
 		return nil, err
@@ -101,6 +103,34 @@ func (b *binder) addScalarSubquery(s *scope, result *boundSelect) []expr.Expr {
 func preventPushdownBelowLocks(query *logical.Query) {
 	if query.Limit == nil && query.Offset == nil && query.ContainsQuery(func(q *logical.Query) bool { return q.Locker != nil }) {
 		query.Offset = expr.NewConstant(types.NewInt(0), types.Int8)
+	}
+}
+
+// repeatVolatileSource makes each execution of a correlated query evaluate the first FROM item that calls a volatile function anew.
+// As in PostgreSQL, a materialized WITH query and the arguments of a function in FROM are still evaluated once.
+func repeatVolatileSource(query *logical.Query) {
+	if query.ContainsExpression(expr.IsVolatile) && isCorrelated(query) {
+		markRepeatedSource(query)
+	}
+}
+
+func markRepeatedSource(query *logical.Query) {
+	for i, relation := range query.Relations {
+		child := relation.Query
+		switch {
+		case !relation.ContainsExpression(expr.IsVolatile):
+		case relation.UnionOutputs != nil:
+			markRepeatedSource(child)
+		case relation.Join == plan.Inner && (relation.Values != nil || child != nil && !child.IsMaterialized):
+			// A later item with inputs may be lateral.
+			if inputs, _ := relation.GetSlots(); i > 0 && !inputs.IsEmpty() {
+				continue
+			}
+			if relation.IsRepeated = true; child != nil {
+				markRepeatedSource(child)
+			}
+			return
+		}
 	}
 }
 

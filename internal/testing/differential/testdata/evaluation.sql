@@ -111,5 +111,18 @@ SELECT setval('turns', 1);
 SELECT CASE WHEN i > 0 THEN (SELECT id FROM agents WHERE id > i ORDER BY id OFFSET nextval('turns') LIMIT 1) END FROM generate_series(0, 2) i ORDER BY i;
 (SELECT id FROM agents ORDER BY id LIMIT nextval('turns')) UNION ALL (SELECT id FROM agents ORDER BY id LIMIT nextval('turns')) ORDER BY 1;
 SELECT nextval('turns');
+
+-- Each execution of a correlated subquery evaluates its volatile FROM item.
+SELECT setval('turns', 1);
+SELECT (SELECT id FROM (SELECT id FROM agents ORDER BY id OFFSET nextval('turns') LIMIT 1) a WHERE i = i) FROM generate_series(1, 3) i ORDER BY i;
+SELECT ARRAY(SELECT n + i FROM (SELECT nextval('turns') n UNION ALL SELECT nextval('turns')) a ORDER BY 1) FROM generate_series(1, 3) i ORDER BY i;
+SELECT (SELECT n + i FROM (VALUES (nextval('turns'))) a (n)) FROM generate_series(1, 3) i ORDER BY i;
+SELECT i, n FROM generate_series(1, 3) i, LATERAL (SELECT n FROM (SELECT nextval('turns') n) a WHERE i > 0 LIMIT 1) b ORDER BY i;
+SELECT i, n FROM generate_series(1, 3) i, LATERAL (SELECT max(n) n FROM (SELECT nextval('turns') n) a WHERE i > 0 GROUP BY ROLLUP (n)) b ORDER BY i;
+SELECT (SELECT max(n) FROM agents, (SELECT nextval('turns') n) a WHERE id = i) FROM generate_series(1, 3) i ORDER BY i;
+SELECT (WITH a AS (SELECT nextval('turns') n) SELECT n + i FROM a) FROM generate_series(1, 3) i ORDER BY i;
+SELECT (SELECT n FROM (SELECT nextval('turns') n) a) FROM generate_series(1, 3);
+SELECT id FROM agents WHERE EXISTS (SELECT FROM (SELECT nextval('turns') n) a WHERE n = id);
+SELECT nextval('turns');
 DROP TABLE agents;
 DROP SEQUENCE turns;

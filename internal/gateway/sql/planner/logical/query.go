@@ -86,6 +86,8 @@ type Relation struct {
 	UnionOutputs []expr.Expr
 	// IsDriver restricts the relation to the start of the join order, where there is one row so far.
 	IsDriver bool
+	// IsRepeated makes a volatile relation that reads no other start the join order, and run in each execution of its parent.
+	IsRepeated bool
 	// IsCosted makes a left join part of the join order even if it keeps the number of rows, so that its cost counts.
 	IsCosted bool
 }

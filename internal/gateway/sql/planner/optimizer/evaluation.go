@@ -68,7 +68,7 @@ func hasVolatileExpression(query *logical.Query) bool {
 func hasVolatileRows(parent, child *logical.Query) bool {
 	mergesRows := parent.IsGrouped || len(parent.DistinctKeys) > 0
 	return hasVolatileExpression(child) || slices.ContainsFunc(child.Relations, func(relation *logical.Relation) bool {
-		return isVolatilePerRow(relation) && (mergesRows || !isExpressionSubquery(relation) || relation.ContainsExpression(expr.IsVolatile))
+		return relation.IsRepeated || isVolatilePerRow(relation) && (mergesRows || !isExpressionSubquery(relation) || relation.ContainsExpression(expr.IsVolatile))
 	})
 }
 

@@ -139,6 +139,17 @@ func (g *joinGraph) resolveDependencies() {
 	}
 	g.postponeVolatileReaders()
 	g.requireEndlessNodeFirst()
+	g.requireRepeatedNodeFirst()
+}
+
+// requireRepeatedNodeFirst starts the join order with a relation that has IsRepeated. Later, it would run for each input row.
+func (g *joinGraph) requireRepeatedNodeFirst() {
+	index := slices.IndexFunc(g.nodes, func(node *joinNode) bool { return node.IsRepeated })
+	for i, node := range g.nodes {
+		if index >= 0 && i != index && g.nodes[index].required == 0 {
+			node.required |= g.nodes[index].bit
+		}
+	}
 }
 
 // getSlotDependencies returns afterJoins for a slot that belongs neither to the query nor to an enclosing one, such
