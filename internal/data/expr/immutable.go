@@ -29,6 +29,21 @@ func IsImmutable(root Expr) bool {
 	})
 }
 
+// HasStableCastInPostgres reports whether root has a cast that PostgreSQL refuses in an index, although IsImmutable accepts it.
+// Its text formats of arrays, and its input of intervals, count as stable.
+func HasStableCastInPostgres(root Expr) bool {
+	return containsNode(root, func(node Expr) bool {
+		call, isCall := node.(*Call)
+		if !isCall || call.function.syntax != castSyntax {
+			return false
+		}
+		source, target := call.Arguments[0].Type(), call.Type()
+		// A literal such as interval '1' day is a cast only in Ordex.
+		_, isLiteral := call.Arguments[0].(*Constant)
+		return source.IsArray != target.IsArray || source.Element().IsText() && target.Kind == types.KindInterval && !isLiteral
+	})
+}
+
 // MayNeedSession reports whether root may read more of its Context than the environment and the parameters, or have an effect.
 func MayNeedSession(root Expr) bool {
 	return containsNode(root, func(node Expr) bool {

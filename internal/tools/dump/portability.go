@@ -4,7 +4,10 @@ import (
 	"context"
 	"log/slog"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
+
+	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 )
 
 // unportableObjectsQuery describes the objects that Ordex accepts and PostgreSQL refuses, however a dump spells them.
@@ -27,8 +30,21 @@ func reportUnportableObject(object, reason string) {
 
 func reportUnportableObjects(ctx context.Context, connection *pgx.Conn) error {
 	objects, err := queryPairs(ctx, connection, unportableObjectsQuery)
+	if err != nil {
+		return err
+	}
 	for _, object := range objects {
 		reportUnportableObject(object.Name, object.Value)
 	}
-	return err
+	return runInSavepoint(ctx, connection, func() error {
+		indexes, err := queryPairs(ctx, connection, "CALL ordex_list_unportable_indexes()")
+		for _, index := range indexes {
+			reportUnportableObject("index "+index.Name, index.Value)
+		}
+		// A gateway of release 0.4 or earlier lacks the procedure.
+		if sqlclient.GetSQLState(err) == pgerrcode.UndefinedFunction {
+			return nil
+		}
+		return err
+	})
 }

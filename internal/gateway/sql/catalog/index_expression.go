@@ -86,6 +86,9 @@ func (i *Index) MayHaveWrongEntries() bool {
 	return i.MayUseHostZone() || i.IsLegacy() && i.hasComputation(expr.MayDifferFromLegacyResult)
 }
 
+// IsRefusedByPostgres reports whether PostgreSQL takes an expression of i as not immutable.
+func (i *Index) IsRefusedByPostgres() bool { return i.hasComputation(expr.HasStableCastInPostgres) }
+
 func (i *Index) hasComputation(isMatch func(expr.Expr) bool) bool {
 	computation := i.Layout.Computation
 	return computation != nil && (isMatch(computation.Predicate) || slices.ContainsFunc(computation.Values, isMatch))

@@ -59,6 +59,22 @@ func (p *portal) listMutableChecks([]types.Datum) (rows [][]string, err error) {
 	return rows, nil
 }
 
+// listUnportableIndexes returns the qualified name of each index that PostgreSQL refuses, and the reason.
+func (p *portal) listUnportableIndexes([]types.Datum) (rows [][]string, err error) {
+	schema, err := p.transaction.GetCatalog(p.getContext())
+	if err != nil {
+		return nil, err
+	}
+	for _, table := range schema.ListTables() {
+		for _, index := range table.Indexes {
+			if index.State == catalog.IndexPublic && index.IsRefusedByPostgres() {
+				rows = append(rows, []string{catalog.FormatQualifiedName(table.Schema, index.Name), "it casts an array to or from text, or text to an interval"})
+			}
+		}
+	}
+	return rows, nil
+}
+
 // listSeparateCheckNames includes the constraints that release 0.2 left unbindable, and those that rows of 0.1 may fail,
 // so that the table loads without them.
 func listSeparateCheckNames(table *catalog.Table) (names []string) {

@@ -57,6 +57,10 @@ var procedures = map[string]procedure{
 		columnNames: []string{"table_name", "table_definition", "name", "condition"}, isReadOnly: true, isPublic: true,
 		run: (*portal).listMutableChecks,
 	},
+	"ordex_list_unportable_indexes": {
+		columnNames: []string{"name", "reason"}, isReadOnly: true, isPublic: true,
+		run: (*portal).listUnportableIndexes,
+	},
 	"ordex_list_jobs": {
 		columnNames: []string{"job_id", "kind", "description", "state", "finished_step_count", "step_count"}, isReadOnly: true,
 		run: (*portal).listJobs,
