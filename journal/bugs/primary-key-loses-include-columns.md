@@ -6,4 +6,4 @@
 - **Fix:** A new field of the descriptor, which only definitions and catalogs read. `DROP COLUMN` removes a column from it and keeps the key, as it did.
 - **Rejected:** The list of other indexes. `DROP COLUMN` on a gateway of an earlier release would then remove the primary index.
 - **Test:** `sql/ddl/testdata/primary_keys.sql`.
-- **Cost:** A gateway of an earlier release ignores the list, and omits it when it changes the table.
+- **Cost:** The list is stored only from cluster version 5 on (standby-of-previous-release-drops-new-table-properties.md).

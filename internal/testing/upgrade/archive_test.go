@@ -1,8 +1,13 @@
 package upgrade
 
 import (
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"ordex.invalid/ordex.git/internal/testing/clustertest"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
@@ -57,4 +62,41 @@ func TestArchiveOfVersion4IsRestoredAndFollowed(t *testing.T) {
 		runCommand(t, directory, newBinary, "admin", "check", "--data-dir", target.DataDirectory)
 		target.Kill()
 	}
+}
+
+func TestStandbyOfVersion4WaitsAtNewTableProperties(t *testing.T) {
+	standby, primary := startReleasedCluster(t, clustertest.Version4Commit), sqltest.StartCluster(t)
+	location := filepath.Join(t.TempDir(), "archive")
+	runCommand(t, primary.DataDirectory, standby.newBinary, "backup", "--dsn", primary.DSNs[0], "--to", location, "--continuous")
+	runCommand(t, standby.DataDirectory, standby.newBinary, "restore", "--dsn", standby.DSNs[0], "--from", location, "--follow")
+	sqltest.Connect(t, primary.DSNs[0]).MustRun(`CREATE TABLE items (id int, name text, PRIMARY KEY (id) INCLUDE (name));
+		CREATE TABLE prices (id int); ALTER TABLE prices SET (read_only = on)`)
+	waitForWarning := func(text string) {
+		require.Eventually(t, func() bool {
+			output, _ := exec.CommandContext(t.Context(), standby.newBinary, "admin", "status", "--data-dir", standby.DataDirectory).CombinedOutput()
+			return strings.Contains(string(output), text)
+		}, 2*time.Minute, 100*time.Millisecond, "the status lacks %q", text)
+	}
+	waitForWarning("does not have format version")
+	standby.KillProcesses()
+	replaceBinary(standby.newBinary, standby.GetProcesses()...)
+	for _, process := range standby.GetProcesses() {
+		require.NoError(t, process.Start())
+	}
+	waitForWarning("requires cluster version 5")
+	require.Eventually(t, func() bool {
+		return exec.CommandContext(t.Context(), standby.newBinary, "admin", "upgrade", "--data-dir", standby.DataDirectory).Run() == nil
+	}, 2*time.Minute, 100*time.Millisecond, "admin upgrade fails")
+	runCommand(t, standby.DataDirectory, standby.newBinary, "admin", "promote", "--data-dir", ".")
+	standby.waitUntilHealthy()
+	client := sqltest.Connect(t, standby.DSNs[0])
+	client.Expect("SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'items_pkey'", "PRIMARY KEY (id) INCLUDE (name)")
+	client.Expect("INSERT INTO prices VALUES (1)", "ERROR 25006")
+}
+
+func TestPrimaryKeyWithIncludeStaysReadableByVersion4(t *testing.T) {
+	c := startReleasedCluster(t, clustertest.Version4Commit)
+	c.restartInTurn(c.newBinary, c.Gateways[0])
+	sqltest.Connect(t, c.DSNs[0]).MustRun("CREATE TABLE items (id int, name text, PRIMARY KEY (id) INCLUDE (name))")
+	sqltest.Connect(t, c.DSNs[1]).Expect("INSERT INTO items VALUES (1, 'a')", "INSERT 0 1")
 }

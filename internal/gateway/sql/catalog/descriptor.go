@@ -17,8 +17,10 @@ import (
 const (
 	baseFormatVersion = 1
 	// textFormatVersion is the last with definitions in plain SQL. The versions up to it only added fields.
-	textFormatVersion   = 7
-	latestFormatVersion = 8
+	textFormatVersion  = 7
+	boundFormatVersion = 8
+	// latestFormatVersion marks a table with fields that release 0.4 would drop, so that its standbys and restores refuse it.
+	latestFormatVersion = 9
 )
 
 // EncodeDescriptor returns the stored form of t. Meta keeps the table's ID and version beside it.
@@ -26,15 +28,22 @@ func (t *Table) EncodeDescriptor() ([]byte, error) {
 	if err := checkEnumCopies(t); err != nil {
 		return nil, err
 	}
-	version := byte(latestFormatVersion)
+	version := byte(boundFormatVersion)
 	if t.HasTextFormat {
 		t, version = convertToTextFormat(t), textFormatVersion
+	} else if t.NeedsClusterVersion5() {
+		version = latestFormatVersion
 	}
 	body, err := json.Marshal(t.omitDefaultNames())
 	if err != nil {
 		return nil, fmt.Errorf("encode descriptor of table %q: %w", t.Name, err)
 	}
 	return verifyDescriptor(t, append([]byte{version}, body...))
+}
+
+// NeedsClusterVersion5 reports whether t has a field that release 0.4 does not know.
+func (t *Table) NeedsClusterVersion5() bool {
+	return t.IsReadOnly || slices.ContainsFunc(t.Indexes, func(index *Index) bool { return index != nil && len(index.PrimaryIncludeColumns) > 0 })
 }
 
 // checkEnumCopies bounds the memory of encoding entry, each of whose columns holds a copy of its enum.

@@ -64,12 +64,12 @@ func TestDescriptorRoundTrip(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, table, decoded)
 	require.False(t, decoded.Columns[1].Missing.IsNull())
-	require.EqualValues(t, latestFormatVersion, descriptor[0])
+	require.EqualValues(t, boundFormatVersion, descriptor[0])
 
 	table.Indexes[1].BucketCount = 16
 	descriptor, err = table.EncodeDescriptor()
 	require.NoError(t, err)
-	require.EqualValues(t, latestFormatVersion, descriptor[0])
+	require.EqualValues(t, boundFormatVersion, descriptor[0])
 	decoded, err = DecodeDescriptor(table.ID, table.Version, descriptor)
 	require.NoError(t, err)
 	require.Equal(t, 16, decoded.Indexes[1].Layout.BucketCount)

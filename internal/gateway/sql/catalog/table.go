@@ -162,6 +162,7 @@ type Index struct {
 	// IncludeColumns lists the positions of the INCLUDE columns.
 	IncludeColumns []int `json:"include_columns,omitempty"`
 	// PrimaryIncludeColumns replaces IncludeColumns in a primary index. That has every column, so only the definition shows these.
+	// They are stored from cluster version 5 on.
 	PrimaryIncludeColumns []int `json:"primary_include_columns,omitempty"`
 	// Predicate selects the rows of a partial index, and is nil for any other.
 	Predicate *IndexExpression `json:"predicate,omitempty"`

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
@@ -207,7 +208,10 @@ func (s *statement) addPrimaryKey(table *catalog.Table, constraints []tableConst
 	if err != nil {
 		return err
 	}
-	index.PrimaryIncludeColumns, index.IncludeColumns = index.IncludeColumns, nil
+	if s.manager.client.Node.GetClusterVersion() >= version.Correctness {
+		index.PrimaryIncludeColumns = index.IncludeColumns
+	}
+	index.IncludeColumns = nil
 	for _, position := range index.ListKeyPositions() {
 		table.Columns[position].NotNull = true
 	}

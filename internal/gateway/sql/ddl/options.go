@@ -57,6 +57,14 @@ func (s *statement) changeSequenceOptions(node *pg.AlterTableStmt) error {
 	return s.checkVersion5("a read-only sequence")
 }
 
+// CheckTableFormat refuses a table of another cluster whose descriptor a gateway of release 0.4 in this one could not load.
+func (m *Manager) CheckTableFormat(table *catalog.Table) error {
+	if table.NeedsClusterVersion5() && m.client.Node.GetClusterVersion() < version.Correctness {
+		return newVersionError("the definition of "+catalog.DescribeEntry(table), version.Correctness)
+	}
+	return nil
+}
+
 func (s *statement) checkVersion5(feature string) error {
 	if s.manager.client.Node.GetClusterVersion() < version.Correctness {
 		return newVersionError(feature, version.Correctness)

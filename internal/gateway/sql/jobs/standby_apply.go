@@ -39,7 +39,7 @@ func (f *follower) applyNextFiles(ctx context.Context, logNumber uint64) (uint64
 		return logNumber, err
 	}
 	f.isAtEnd = plan.IsAtEnd
-	change, isNewIndex, err := buildStandbyChange(view.Catalog, plan.Catalog)
+	change, isNewIndex, err := f.buildStandbyChange(view.Catalog, plan.Catalog)
 	if err := cmp.Or(err, f.raiseCounters(ctx, plan.Counters)); err != nil {
 		return 0, err
 	}
@@ -115,7 +115,7 @@ func (f *follower) waitForUnusedIndexes(ctx context.Context, indexIDs map[uint32
 }
 
 // buildStandbyChange returns the change from a standby's catalog to the next, or nil, and whether each index of the result is new.
-func buildStandbyChange(current, next *feed.Catalog) (change *metapb.CatalogChange, isNewIndex map[uint32]bool, err error) {
+func (f *follower) buildStandbyChange(current, next *feed.Catalog) (change *metapb.CatalogChange, isNewIndex map[uint32]bool, err error) {
 	change, isNewIndex = &metapb.CatalogChange{}, map[uint32]bool{}
 	for _, table := range current.Tables {
 		if next.GetTable(table.Id) == nil {
@@ -128,7 +128,7 @@ func buildStandbyChange(current, next *feed.Catalog) (change *metapb.CatalogChan
 			continue
 		}
 		if stored := current.GetTable(table.Id); stored != table {
-			if table, err = convertPrimaryEntry(table, stored.GetVersion()+1); err != nil {
+			if table, err = f.convertPrimaryEntry(table, stored.GetVersion()+1); err != nil {
 				return nil, nil, err
 			}
 			if !bytes.Equal(table.Definition, stored.GetDefinition()) {
@@ -155,13 +155,16 @@ func buildStandbyChange(current, next *feed.Catalog) (change *metapb.CatalogChan
 }
 
 // convertPrimaryEntry removes what refers to the primary's transactions, jobs and timestamps.
-func convertPrimaryEntry(entry *metapb.Table, version uint64) (*metapb.Table, error) {
+func (f *follower) convertPrimaryEntry(entry *metapb.Table, version uint64) (*metapb.Table, error) {
 	entry = proto.CloneOf(entry)
 	entry.Version, entry.OldestWritableVersion, entry.WriteBarrier = version, 0, nil
 	if entry.IsObject {
 		return entry, nil
 	}
 	table, err := catalog.DecodeDescriptor(entry.Id, version, entry.Definition)
+	if err == nil {
+		err = f.schemas.CheckTableFormat(table)
+	}
 	if err != nil {
 		return nil, err
 	}
