@@ -149,7 +149,7 @@ func (l *leader) truncateChangeLog(ctx context.Context, _ time.Time) error {
 	}
 	request := &metapb.TruncateChangeLogRequest{KeepsHistory: l.machine.GetClusterVersion() >= version.Correctness}
 	view := l.machine.GetView()
-	if storeID := l.stores.findOversizedChangeLog(view.Topology, capture); storeID != 0 && isMostlyUnread(capture, oldestCursor, view.Timestamp) {
+	if storeID := l.stores.findOversizedChangeLog(view.Topology, capture, nil); storeID != 0 && isMostlyUnread(capture, oldestCursor, view.Timestamp) {
 		request.MinCursor, request.Reason = (oldestCursor+view.Timestamp+1)/2, fmt.Sprintf("the unread changes became too large for the disk of store %d", storeID)
 		slog.Warn("invalidating the slowest consumers of the change log", "reason", request.Reason)
 	} else if oldestCursor == capture.GetTruncatedThrough() {
@@ -163,16 +163,17 @@ func isMostlyUnread(capture *storepb.CaptureSettings, oldestCursor, latestTimest
 	return oldestCursor < (capture.GetTruncatedThrough()+latestTimestamp+1)/2
 }
 
-// findOversizedChangeLog returns a store whose change log exceeds its limit, or 0. It counts only the groups that have applied capture.
-func (t *storeTracker) findOversizedChangeLog(topology *feed.Topology, capture *storepb.CaptureSettings) uint32 {
+// findOversizedChangeLog returns a store whose change log exceeds its limit, or 0. It counts the logs of only the groups that have
+// applied capture, and adds pinnedBytes, by group ID.
+func (t *storeTracker) findOversizedChangeLog(topology *feed.Topology, capture *storepb.CaptureSettings, pinnedBytes map[uint32]uint64) uint32 {
 	logBytes := map[uint32]uint64{}
 	for _, group := range topology.ListGroups() {
-		report := t.getGroupReport(group.Id)
-		if !proto.Equal(report.GetCapture(), capture) {
-			continue
+		groupBytes := pinnedBytes[group.Id]
+		if report := t.getGroupReport(group.Id); proto.Equal(report.GetCapture(), capture) {
+			groupBytes += report.GetChangeLogBytes()
 		}
 		for _, storeID := range group.StoreIds {
-			logBytes[storeID] += report.GetChangeLogBytes()
+			logBytes[storeID] += groupBytes
 			if usage := t.getDiskUsage(storeID); usage.CapacityBytes > 0 && logBytes[storeID] > min(usage.CapacityBytes/changeLogDiskDivisor, usage.AvailableBytes) {
 				return storeID
 			}

@@ -3,6 +3,7 @@ package meta
 import (
 	"context"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
@@ -32,6 +33,8 @@ type collector struct {
 	// targets holds, per group, an earlier required position that its next reports are sure to reach.
 	// The current one may stay ahead of every report of a busy group.
 	targets map[uint32]state.UnresolvedGroup
+	// unpinnedWatermark is what the GC watermark could reach if no slot needed a publication.
+	unpinnedWatermark atomic.Uint64
 }
 
 func (c *collector) collect(ctx context.Context, now time.Time) error {
@@ -43,8 +46,9 @@ func (c *collector) collect(ctx context.Context, now time.Time) error {
 	c.history.add(now, view.Timestamp)
 	oldestPin, _ := l.gateways.getOldestPin(now)
 	expired := c.history.getTimestampAt(now.Add(-l.config.MaxSnapshotAge))
+	unpinnedWatermark := min(oldestPin, c.history.getTimestampAt(now.Add(-l.config.GCDelay)))
 	command := &metapb.CollectGarbageCommand{
-		GcWatermark:    max(expired, min(oldestPin, l.machine.GetPublicationPin(l.listLostGroups()...), c.history.getTimestampAt(now.Add(-l.config.GCDelay)))),
+		GcWatermark:    max(expired, min(unpinnedWatermark, l.machine.GetPublicationPin(l.listLostGroups()...))),
 		Resolutions:    c.findResolutions(l.machine.ListUnresolvedGroups(), l.stores.getGroupReport),
 		MaxRecordCount: maxRecordsPerEntry,
 	}
@@ -54,7 +58,9 @@ func (c *collector) collect(ctx context.Context, now time.Time) error {
 		oldestSentAt, _ := l.gateways.getMinimum(now, func(last pin) uint64 { return last.request.OldestSentAt })
 		command.RecordWatermark = min(oldestSentAt, c.history.getTimestampAt(now.Add(-min(recordDelay, l.config.GCDelay))))
 		l.oldestOpenSnapshot.Store(min(command.GcWatermark, l.gateways.getOldestPastRead(now)))
-		command.GcWatermark = min(command.GcWatermark, c.getOldestRetained(now, &view))
+		oldestRetained := c.getOldestRetained(now, &view)
+		command.GcWatermark = min(command.GcWatermark, oldestRetained)
+		c.unpinnedWatermark.Store(min(unpinnedWatermark, oldestRetained))
 		command.SamplesClock = l.machine.IsClockSampleDue()
 	}
 	c.history.dropBelow(command.GcWatermark)

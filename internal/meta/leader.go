@@ -125,6 +125,9 @@ func (s *server) runLeaderTasks(ctx context.Context, history *historyWatch, isFi
 	tasks.Go(func() { l.flushSamples(ctx) })
 	tasks.Go(func() { repeatTask(ctx, "truncating the change log", truncationInterval, l.truncateChangeLog) })
 	tasks.Go(func() {
+		repeatTask(ctx, "limiting the pins of slots", truncationInterval, (&pinLimiter{leader: l, collector: collector}).invalidateStalledSlots)
+	})
+	tasks.Go(func() {
 		defer slotLagGauge.Reset()
 		repeatTask(ctx, "monitoring slots", metapb.HeartbeatInterval, (&slotMonitor{leader: l}).checkSlots)
 	})

@@ -639,7 +639,9 @@ type TruncateChangeLogRequest struct {
 	// reason becomes the problem of the slots below min_cursor, which are invalidated.
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// keeps_history leaves the history readable. It is set from cluster version 5 on.
-	KeepsHistory  bool `protobuf:"varint,3,opt,name=keeps_history,json=keepsHistory,proto3" json:"keeps_history,omitempty"`
+	KeepsHistory bool `protobuf:"varint,3,opt,name=keeps_history,json=keepsHistory,proto3" json:"keeps_history,omitempty"`
+	// stalled_slot has the name of one more slot to invalidate, if that still has the cursor. From cluster version 5 on.
+	StalledSlot   *Slot `protobuf:"bytes,4,opt,name=stalled_slot,json=stalledSlot,proto3" json:"stalled_slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -693,6 +695,13 @@ func (x *TruncateChangeLogRequest) GetKeepsHistory() bool {
 		return x.KeepsHistory
 	}
 	return false
+}
+
+func (x *TruncateChangeLogRequest) GetStalledSlot() *Slot {
+	if x != nil {
+		return x.StalledSlot
+	}
+	return nil
 }
 
 type ChangeIntervalRequest struct {
@@ -947,12 +956,13 @@ const file_internal_api_metapb_changes_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x122\n" +
-	"\tpositions\x18\x02 \x03(\v2\x14.ordex.meta.PositionR\tpositions\"v\n" +
+	"\tpositions\x18\x02 \x03(\v2\x14.ordex.meta.PositionR\tpositions\"\xab\x01\n" +
 	"\x18TruncateChangeLogRequest\x12\x1d\n" +
 	"\n" +
 	"min_cursor\x18\x01 \x01(\x04R\tminCursor\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12#\n" +
-	"\rkeeps_history\x18\x03 \x01(\bR\fkeepsHistory\"J\n" +
+	"\rkeeps_history\x18\x03 \x01(\bR\fkeepsHistory\x123\n" +
+	"\fstalled_slot\x18\x04 \x01(\v2\x10.ordex.meta.SlotR\vstalledSlot\"J\n" +
 	"\x15ChangeIntervalRequest\x12\x1b\n" +
 	"\tslot_name\x18\x01 \x01(\tR\bslotName\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"s\n" +
@@ -1042,17 +1052,18 @@ var file_internal_api_metapb_changes_proto_depIdxs = []int32{
 	13, // 7: ordex.meta.ChangeLog.capturing_group_ids:type_name -> ordex.meta.ChangeLog.CapturingGroupIdsEntry
 	6,  // 8: ordex.meta.ChangeLog.publications:type_name -> ordex.meta.Publication
 	16, // 9: ordex.meta.ConfirmCaptureCommand.positions:type_name -> ordex.meta.Position
-	3,  // 10: ordex.meta.ChangeIntervalReply.slot:type_name -> ordex.meta.Slot
-	12, // 11: ordex.meta.ChangeIntervalReply.interval:type_name -> ordex.meta.ChangeInterval
-	17, // 12: ordex.meta.ChangeInterval.clock:type_name -> ordex.meta.ClockChunk
-	18, // 13: ordex.meta.ChangeInterval.catalog_edits:type_name -> ordex.meta.CatalogEdit
-	6,  // 14: ordex.meta.ChangeInterval.publications:type_name -> ordex.meta.Publication
-	14, // 15: ordex.meta.ChangeInterval.counters:type_name -> ordex.meta.ChangeInterval.CountersEntry
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	3,  // 10: ordex.meta.TruncateChangeLogRequest.stalled_slot:type_name -> ordex.meta.Slot
+	3,  // 11: ordex.meta.ChangeIntervalReply.slot:type_name -> ordex.meta.Slot
+	12, // 12: ordex.meta.ChangeIntervalReply.interval:type_name -> ordex.meta.ChangeInterval
+	17, // 13: ordex.meta.ChangeInterval.clock:type_name -> ordex.meta.ClockChunk
+	18, // 14: ordex.meta.ChangeInterval.catalog_edits:type_name -> ordex.meta.CatalogEdit
+	6,  // 15: ordex.meta.ChangeInterval.publications:type_name -> ordex.meta.Publication
+	14, // 16: ordex.meta.ChangeInterval.counters:type_name -> ordex.meta.ChangeInterval.CountersEntry
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_changes_proto_init() }

@@ -88,6 +88,11 @@ func (s *state) confirmCapture(request *metapb.ConfirmCaptureCommand) (*metapb.E
 func (s *state) truncateChangeLog(request *metapb.TruncateChangeLogRequest) (*metapb.Empty, error) {
 	minCursor := min(request.MinCursor, s.view.Timestamp)
 	s.invalidateSlots(minCursor, request.Reason)
+	if stalled := request.StalledSlot; stalled != nil {
+		s.invalidateSelectedSlots(0, request.Reason, func(slot *metapb.Slot) bool {
+			return slot.Name == stalled.Name && slot.State == metapb.SlotActive && slot.Cursor == stalled.Cursor
+		})
+	}
 	if version.Cluster(s.clusterVersion) < version.Correctness {
 		s.history.dropBelow(minCursor)
 	} else if !request.KeepsHistory {
@@ -135,6 +140,28 @@ func (m *Machine) GetPublicationPin(lostGroups ...*feed.Group) uint64 {
 		}
 	}
 	return math.MaxUint64
+}
+
+// GetSlotPin returns the timestamp of the oldest publication that slot needs, or math.MaxUint64.
+func (m *Machine) GetSlotPin(slot *metapb.Slot) uint64 {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	if index := slices.IndexFunc(m.state.changeLog.Publications, slot.NeedsSnapshot); index >= 0 {
+		return m.state.changeLog.Publications[index].Timestamp
+	}
+	return math.MaxUint64
+}
+
+// ListDroppedIndexes returns the indexes that were dropped in (after, through], and whose deletion has not begun.
+func (m *Machine) ListDroppedIndexes(after, through uint64) (indexIDs []uint32) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	for indexID, timestamp := range m.state.droppedIndexes {
+		if after < timestamp && timestamp <= through {
+			indexIDs = append(indexIDs, indexID)
+		}
+	}
+	return indexIDs
 }
 
 // GetCaptureSettings returns what the groups should log, or nil if the cluster has never had a slot.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/api/storepb"
@@ -91,18 +92,14 @@ func (s *state) deleteDroppedIndexes() {
 	var edits []rangemap.Edit
 	spans := map[uint32][]*storepb.Span{}
 	for _, indexID := range slices.Sorted(maps.Keys(s.droppedIndexes)) {
-		span := &storepb.Span{Start: rangemap.GetIndexStart(indexID), End: rangemap.GetIndexStart(indexID + 1)}
+		span := newIndexSpan(indexID)
 		if s.droppedIndexes[indexID] > s.view.GCWatermark || s.moves.overlaps(span) {
 			continue
 		}
 		delete(s.droppedIndexes, indexID)
 		delete(s.rangeFloors, indexID)
 		edits = append(edits, rangemap.Edit{Start: span.Start})
-		for current := range s.view.Ranges.GetIndex(indexID).All() {
-			if owned := spans[current.GroupID]; len(owned) == 0 || owned[len(owned)-1] != span {
-				spans[current.GroupID] = append(owned, span)
-			}
-		}
+		AddIndexSpans(spans, &s.view, indexID)
 	}
 	if len(edits) == 0 {
 		return
@@ -115,6 +112,20 @@ func (s *state) deleteDroppedIndexes() {
 			Phase:           metapb.MovePhase_MOVE_PHASE_SWITCHED,
 			SwitchTimestamp: s.view.Timestamp,
 		})
+	}
+}
+
+func newIndexSpan(indexID uint32) *storepb.Span {
+	return &storepb.Span{Start: rangemap.GetIndexStart(indexID), End: rangemap.GetIndexStart(indexID + 1)}
+}
+
+// AddIndexSpans appends the span of a whole index to the list of each group that owns one of its ranges.
+func AddIndexSpans(spans map[uint32][]*storepb.Span, view *feed.View, indexID uint32) {
+	span := newIndexSpan(indexID)
+	for current := range view.Ranges.GetIndex(indexID).All() {
+		if owned := spans[current.GroupID]; len(owned) == 0 || owned[len(owned)-1] != span {
+			spans[current.GroupID] = append(owned, span)
+		}
 	}
 }
 

@@ -118,3 +118,9 @@ func (db *DB) EstimateRecordBytes(space Space, start []byte) uint64 {
 	size, _ := db.pebble.EstimateDiskUsage(space.appendRecordKey(nil, start), Space{space.GroupID, space.Kind + 1}.appendRecordKey(nil, nil))
 	return size
 }
+
+// EstimateVersionBytes is EstimateSpaceBytes for the versions of the keys in [start, end).
+func (db *DB) EstimateVersionBytes(space Space, start, end []byte) uint64 {
+	size, _ := db.pebble.EstimateDiskUsage(space.appendBound(nil, start), space.appendBound(nil, end))
+	return size
+}

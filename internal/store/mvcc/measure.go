@@ -44,6 +44,7 @@ func (g *Group) Measure(ctx context.Context, request *storepb.MeasureRequest) (*
 		}
 		reply.Sizes = append(reply.Sizes, &storepb.SpanSize{
 			Bytes: uint64(max(meter.total.byteCount, 0)), KeyCount: uint64(max(meter.total.keyCount, 0)), SplitKeys: meter.splitKeys,
+			FileBytes: uint64(meter.segmentBytes) + g.engine.db.EstimateVersionBytes(g.getSpace(spaceVersions), span.Start, span.End),
 		})
 	}
 	return reply, nil
@@ -59,8 +60,9 @@ type spanMeter struct {
 	delta      disk.Cursor
 	cursor     layout.Cursor
 
-	total     weight
-	splitKeys [][]byte
+	total        weight
+	segmentBytes int64
+	splitKeys    [][]byte
 	// prefix is that of the previous key.
 	prefix []byte
 }
@@ -85,6 +87,7 @@ func (m *spanMeter) measure() error {
 		}
 		settled = settled.Add(extent.EstimateSettled())
 	}
+	m.segmentBytes = settled.Size
 	partBytes := settled.Size
 	if m.splitBytes != 0 {
 		partBytes /= max(settled.LogicalBytes/m.splitBytes, 1)
