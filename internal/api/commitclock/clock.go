@@ -170,6 +170,15 @@ func FindCommitTime(chunks []*metapb.ClockChunk, timestamp uint64) int64 {
 }
 
 // IsCommittedAfter reports whether timestamp became the latest after targetTime, even if chunks have rounded its time up to the end of a chunk.
+// Of several samples for that commit, as after a change of the leader, the earliest counts.
 func IsCommittedAfter(chunks []*metapb.ClockChunk, timestamp uint64, targetTime int64) bool {
-	return FindCommitTime(chunks, timestamp)/chunkMicroseconds > targetTime/chunkMicroseconds
+	var earliest Sample
+	for _, chunk := range chunks {
+		for index := range chunk.TimeOffsets {
+			if sample := GetSample(chunk, index); sample.Timestamp < timestamp && (earliest == Sample{} || sample.Timestamp > earliest.Timestamp || sample.Time < earliest.Time) {
+				earliest = sample
+			}
+		}
+	}
+	return earliest.Time/chunkMicroseconds > targetTime/chunkMicroseconds
 }

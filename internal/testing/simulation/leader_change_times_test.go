@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/api/backup/continuous"
 )
 
 const countRowsSQL = "SELECT count(*) FROM t"
@@ -132,4 +134,39 @@ func TestSmallStepBetweenTwoLeadersShiftsNoRead(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The next owner of the slot finds a log file whose last commit has lost its sample, and must take that file for the cluster's own.
+func TestArchiveContinuesAfterACrashBetweenACommitAndItsSample(t *testing.T) {
+	runLeaderChangeTest(t, func(a *archiveTest, _ *node) {
+		a.network.SetDelays(Delays{Min: 100 * time.Microsecond, OutlierFactor: 1})
+		time.Sleep(2 * time.Second)
+		archive, err := continuous.Open(a.t.Context(), a.location)
+		require.NoError(a.t, err)
+		last, err := archive.ReadLastLog(a.t.Context())
+		require.NoError(a.t, err)
+		session, err := openSession(a.gateways[0], nil)
+		require.NoError(a.t, err)
+		defer session.close()
+		intervalTime := time.UnixMicro(last.Interval.EndTime).Add(2 * time.Second)
+		time.Sleep(time.Until(intervalTime) - 8*time.Millisecond)
+		_, err = session.send(simpleQuery, "DELETE FROM t WHERE id = 1")
+		require.NoError(a.t, err)
+		time.Sleep(time.Until(intervalTime) + 2*time.Millisecond)
+		for _, member := range a.metas {
+			member.crash(100)
+		}
+		time.Sleep(2 * time.Second)
+		last, err = archive.ReadLastLog(a.t.Context())
+		require.NoError(a.t, err)
+		require.Greater(a.t, last.Interval.Through, last.Interval.After, "the last file lacks the commit")
+		for _, gateway := range a.gateways {
+			gateway.crash(100)
+		}
+		for _, member := range slices.Concat(a.metas, a.gateways) {
+			member.restart()
+		}
+		a.waitUntil(progress, a.checkHealth)
+		a.requireRestorable(a.insertRow())
+	})
 }

@@ -236,7 +236,8 @@ func (a *archiver) checkOwnHistory(ctx context.Context, file *continuous.LogFile
 		if err != nil {
 			return err
 		}
-		if own.Through <= after || commitclock.IsCommittedAfter(own.Clock, through, maxCommitTime) {
+		// Only the interval that reaches the commit has all its samples.
+		if own.Through <= after || own.Through >= through && commitclock.IsCommittedAfter(own.Clock, through, maxCommitTime) {
 			return sqlerror.Newf(pgerrcode.ObjectInUse, "log file %d has commits that the cluster lacks, so its disks have returned to an earlier state: run 'ordex backup stop'",
 				file.Progress.LogNumber)
 		}
