@@ -132,6 +132,9 @@ func TestIncompleteNetEffectIsRefusedAtVersion4(t *testing.T) {
 		{"insert, delete", insert + update + "SAVEPOINT s; DELETE FROM items; ROLLBACK TO s", true},
 		{"insert, delete", insert + update + "DELETE FROM items WHERE id = 1", true},
 		{"insert, truncate", insert + update + "TRUNCATE items; " + insert + update, true},
+		{"update", "DELETE FROM items; INSERT INTO items VALUES (1, 5); " + update, true},
+		{"update, delete", "TRUNCATE items; INSERT INTO items VALUES (1, 5); " + update, true},
+		{"delete", "TRUNCATE items; INSERT INTO items VALUES (1, 5); DELETE FROM items", true},
 
 		{allOperations, insert + update + "DELETE FROM items WHERE id = 2; UPDATE items SET id = 3; TRUNCATE items", false},
 		{allOperations, "UPDATE items SET amount = 0 WHERE false; " + unpublish + update, false},
@@ -144,6 +147,10 @@ func TestIncompleteNetEffectIsRefusedAtVersion4(t *testing.T) {
 		{"insert", insert + "UPDATE items SET amount = amount", false},
 		{"insert, delete", insert + update + "DELETE FROM items WHERE id = 2", false},
 		{"insert, truncate", insert + update + "DELETE FROM items; TRUNCATE items; " + insert, false},
+		{"update", "DELETE FROM items; " + insert + update, false},
+		{"update, delete", "DELETE FROM items; INSERT INTO items VALUES (1, 5); " + update, false},
+		{"update, truncate", "TRUNCATE items; INSERT INTO items VALUES (1, 5); " + update, false},
+		{"insert, update", "TRUNCATE items; " + insert + update, false},
 	} {
 		client.MustRun(`DROP TABLE IF EXISTS items, goods, spare; CREATE TABLE items (id int PRIMARY KEY, amount int, note text); CREATE TABLE spare (id int PRIMARY KEY);
 			INSERT INTO items VALUES (1, 1);` + republish + "ALTER PUBLICATION shop SET (publish = '" + test.operations + "')")

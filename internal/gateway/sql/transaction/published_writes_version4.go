@@ -47,13 +47,17 @@ func (t *Transaction) checkNetEffects(ctx context.Context) error {
 type publishedRows struct {
 	// isChanged reports any published change of a row.
 	isChanged bool
-	// changedKeys have a published insert or update. overwrittenKeys have an omitted operation after that, which refusal describes.
+	// changedKeys have a published insert or update. The net effect on overwrittenKeys is sent wrongly, which refusal describes.
 	changedKeys, overwrittenKeys map[uint64]bool
 	refusal                      error
+	// Without published inserts, a subscriber keeps the rows of deletedKeys, which have an omitted deletion, or any row if isAnyKeyDeleted.
+	// The net effect of a later change of such a key is an insert, which is not sent.
+	deletedKeys     map[uint64]bool
+	isAnyKeyDeleted bool
 }
 
 func newPublishedRows() *publishedRows {
-	return &publishedRows{changedKeys: map[uint64]bool{}, overwrittenKeys: map[uint64]bool{}}
+	return &publishedRows{changedKeys: map[uint64]bool{}, overwrittenKeys: map[uint64]bool{}, deletedKeys: map[uint64]bool{}}
 }
 
 // add fails if no later operation can correct the difference that an omitted one makes.
@@ -62,14 +66,25 @@ func (r *publishedRows) add(summary *mutation.Summary, member catalog.Membership
 	isPublished := func(operation catalog.Operation) bool { return slices.Contains(member.Operations, operation) }
 	newRefusal := func(operation catalog.Operation) error {
 		return ddl.NewNetEffectError(fmt.Sprintf("changing a row of table %q twice in one transaction", table.Name),
-			fmt.Sprintf("Publication %q omits the later %s, and cannot send the earlier change without it.", member.PublicationName, operation))
+			fmt.Sprintf("Publication %q omits the %s, and cannot send the other change without it.", member.PublicationName, operation))
 	}
+	addOverwrittenKey := func(keyHash uint64, omitted catalog.Operation) {
+		if len(r.overwrittenKeys) == 0 {
+			r.refusal = newRefusal(omitted)
+		}
+		r.overwrittenKeys[keyHash] = true
+	}
+	omitsInserts := !isPublished(catalog.PublishInsert)
 	if slices.Contains(summary.Operations, catalog.PublishTruncate) {
 		if r.isChanged && !isPublished(catalog.PublishTruncate) {
 			return newRefusal(catalog.PublishTruncate)
 		}
 		*r = *newPublishedRows()
+		r.isAnyKeyDeleted = omitsInserts && !isPublished(catalog.PublishTruncate)
 		return nil
+	}
+	if r.isAnyKeyDeleted && omitsInserts && slices.ContainsFunc(summary.Operations, isPublished) {
+		return newRefusal(catalog.PublishInsert)
 	}
 	for _, change := range summary.RowChanges {
 		switch operation := summary.Operations[change.OperationIndex]; {
@@ -78,19 +93,25 @@ func (r *publishedRows) add(summary *mutation.Summary, member catalog.Membership
 			// With another identity, a subscriber that lacks an update may not find the row.
 			if operation == catalog.PublishDelete && table.ReplicaIdentity == catalog.ReplicaIdentityDefault {
 				delete(r.overwrittenKeys, change.KeyHash)
+			} else if r.deletedKeys[change.KeyHash] {
+				addOverwrittenKey(change.KeyHash, catalog.PublishInsert)
 			}
 		case operation != catalog.PublishInsert && r.changedKeys[change.KeyHash]:
-			if len(r.overwrittenKeys) == 0 {
-				r.refusal = newRefusal(operation)
-			}
-			r.overwrittenKeys[change.KeyHash] = true
+			addOverwrittenKey(change.KeyHash, operation)
+		case operation == catalog.PublishDelete && omitsInserts:
+			r.deletedKeys[change.KeyHash] = true
 		}
 	}
 	for _, operation := range summary.UnrecordedOperations {
-		if isPublished(operation) {
+		switch {
+		case isPublished(operation) && (r.isAnyKeyDeleted || len(r.deletedKeys) > 0):
+			return newRefusal(catalog.PublishInsert)
+		case isPublished(operation):
 			r.isChanged = true
-		} else if r.isChanged && operation != catalog.PublishInsert {
+		case r.isChanged && operation != catalog.PublishInsert:
 			return newRefusal(operation)
+		case operation == catalog.PublishDelete && omitsInserts:
+			r.isAnyKeyDeleted = true
 		}
 	}
 	r.isChanged = r.isChanged || slices.ContainsFunc(summary.Operations, isPublished)
