@@ -78,7 +78,8 @@ func (w *Writer) summarizeChange(table *catalog.Table, oldRow, newRow []types.Da
 	if !slices.Contains(s.Operations, operation) {
 		s.Operations = append(s.Operations, operation)
 	}
-	for position := range table.Columns {
+	isPublished := slices.ContainsFunc(s.Definition.Memberships, func(member catalog.Membership) bool { return slices.Contains(member.Operations, operation) })
+	for position := 0; isPublished && position < len(table.Columns); position++ {
 		isUsed := oldRow != nil && table.ReplicaIdentity == catalog.ReplicaIdentityFull ||
 			oldRow == nil && !newRow[position].IsNull() || operation == catalog.PublishUpdate && !oldRow[position].IsIdentical(newRow[position])
 		if index, isKnown := slices.BinarySearch(s.UsedColumns, position); isUsed && !isKnown {

@@ -148,6 +148,7 @@ func TestIncompleteNetEffectIsRefusedAtVersion4(t *testing.T) {
 		{"insert, delete", insert + update + "DELETE FROM items WHERE id = 2", false},
 		{"insert, truncate", insert + update + "DELETE FROM items; TRUNCATE items; " + insert, false},
 		{"update", "DELETE FROM items; " + insert + update, false},
+		{"insert", "UPDATE items SET note = 'a'; " + insert + "ALTER TABLE items DROP note", false},
 		{"update, delete", "DELETE FROM items; INSERT INTO items VALUES (1, 5); " + update, false},
 		{"update, truncate", "TRUNCATE items; INSERT INTO items VALUES (1, 5); " + update, false},
 		{"insert, update", "TRUNCATE items; " + insert + update, false},
