@@ -3,6 +3,6 @@
 - **Found by:** An independent tester of the operator's tools (a model).
 - **Symptom:** After a `TRUNCATE ... RESTART IDENTITY` or a `DROP TABLE` in the primary, a running dump of the standby ended with 40001.
 - **Cause:** A read of a sequence that is no longer in use requires its counter to be marked as retired, since a deleted counter reads as unused. A standby marks none.
-- **Fix:** A standby deletes none either, so it skips the check.
+- **Fix:** A standby deletes none either, so a transaction that began on it skips the check, also after the promotion.
 - **Test:** `TestSnapshotOfAStandbyReadsASequenceThatWasDroppedSince`, which fails without the fix.
-- **Cost:** None. A dump that spans both such a change and the promotion still gets 40001.
+- **Cost:** None. Before `admin upgrade`, the check resumes at the promotion, since meta of 0.4 deletes a counter at once.

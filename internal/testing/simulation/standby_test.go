@@ -275,6 +275,8 @@ func TestSnapshotOfAStandbyReadsASequenceThatWasDroppedSince(t *testing.T) {
 		primary.query("DROP SEQUENCE tickets")
 		standby.waitForReplay()
 		require.Equal(standby.t, expected, reader.execute(query))
+		require.NoError(standby.t, standby.admin.Promote(standby.t.Context(), false))
+		require.Equal(standby.t, expected, reader.execute(query))
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
@@ -199,10 +200,6 @@ func ReadCounter(ctx context.Context, client *kv.Client, sequence *catalog.Seque
 
 // CheckRetired fails unless meta still has the counter of sequence, which is no longer in use. A deleted one reads as unused.
 func CheckRetired(ctx context.Context, client *kv.Client, sequence *catalog.Sequence) error {
-	// A standby neither retires nor deletes a counter.
-	if client.Mirror.GetLatestView().Catalog.GetSettings().IsStandby {
-		return nil
-	}
 	unused, err := client.ReserveCounter(ctx, sequence.GetCounterName(), 0)
 	if err == nil && unused < metapb.RetiredCounterValue {
 		return newChangedError()
@@ -234,7 +231,9 @@ func (c *Cache) GetLastValue(ctx context.Context, reference *Reference, keepsDef
 		return 0, false, err
 	}
 	exists, err := c.updateDefinition(ctx, reference, false)
-	if err == nil && (!exists || reference.Sequence.CounterID != sequence.CounterID) {
+	// A standby neither retires nor deletes a counter. After its promotion, only meta of an earlier release deletes one that a snapshot has.
+	isKept := reference.HasBegunOnStandby && (c.client.Node.GetClusterVersion() >= version.Correctness || c.client.IsStandby())
+	if err == nil && !isKept && (!exists || reference.Sequence.CounterID != sequence.CounterID) {
 		err = CheckRetired(ctx, c.client, &sequence)
 	}
 	return sequence.First, sequence.SkipsFirst, err

@@ -26,7 +26,9 @@ type Reference struct {
 	StatementTime    time.Time
 	// HasOwnSnapshot is set if the statement's snapshot is not that of an earlier statement.
 	HasOwnSnapshot bool
-	User           User
+	// HasBegunOnStandby is set for GetLastValue if the transaction precedes the cluster's promotion.
+	HasBegunOnStandby bool
+	User              User
 }
 
 // User is the transaction that takes values of a sequence.

@@ -148,6 +148,8 @@ func (h functionHost) GetLastValue(id uint32) (value int64, isCalled bool, err e
 	if err != nil {
 		return 0, false, err
 	}
+	reference := h.newSequenceReference(id, target.Sequence)
+	reference.HasBegunOnStandby = h.transaction.IsOnStandby()
 	// A dump is read-only, and a sequence that was set back after its snapshot would repeat the values of its rows.
-	return h.engine.sequences.GetLastValue(h.getContext(), new(h.newSequenceReference(id, target.Sequence)), h.settings.Current.IsReadOnly)
+	return h.engine.sequences.GetLastValue(h.getContext(), &reference, h.settings.Current.IsReadOnly)
 }

@@ -164,13 +164,13 @@ func (t *Transaction) setStatus(status Status) {
 
 // BeginBlock makes the transaction last until Commit or Rollback.
 func (t *Transaction) BeginBlock() {
-	t.hasBegunOnStandby = t.isOnStandby()
+	t.hasBegunOnStandby = t.IsOnStandby()
 	t.setStatus(StatusInBlock)
 }
 
-// isOnStandby also holds after a promotion, for a transaction that began before it. Meta has no record of the tables
+// IsOnStandby also holds after a promotion, for a transaction that began before it. Meta has no record of the tables
 // that the replay wrote, so it could not refuse a schema change that relies on an earlier snapshot.
-func (t *Transaction) isOnStandby() bool {
+func (t *Transaction) IsOnStandby() bool {
 	return t.hasBegunOnStandby || t.services.Client.IsStandby() ||
 		t.HasSnapshot() && !t.isTentative && !t.isReadingPast() && t.reader.Snapshot().Catalog.GetSettings().IsStandby
 }

@@ -74,7 +74,7 @@ func (t *Transaction) CheckWritable(command string) error {
 	if t.isReadingPast() {
 		return sqlerror.Newf(pgerrcode.ReadOnlySQLTransaction, "cannot execute %s while ordex.read_time is set", command)
 	}
-	if t.settings.Current.IsReadOnly || t.isOnStandby() {
+	if t.settings.Current.IsReadOnly || t.IsOnStandby() {
 		return sqlerror.Newf(pgerrcode.ReadOnlySQLTransaction, "cannot execute %s in a read-only transaction", command)
 	}
 	return nil
