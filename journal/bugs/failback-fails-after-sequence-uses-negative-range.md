@@ -4,7 +4,5 @@
 - **Symptom:** After the cutover, a `serial` got `MINVALUE -2147483648 RESTART -2000000000` in both databases. `failback` failed in its last step with 22023, and both databases then refused writes.
 - **Cause:** That bound is also the one of [the fence](failback-reverts-later-options-of-sequence.md), so its drop restored `MINVALUE 1`, which excludes the value of Ordex.
 - **Fix:** The bound stays if the restored value or a later `START` needs it.
-- **Open:** If neither needs it, the bound is still taken for the fence's, and reverted.
-- **Left to try:** A bound for the fence that is not the limit of the type.
-- **Test:** `TestFailbackKeepsRangeThatTargetUses`, seen to fail without the fix, and for the rest `failback_reverts_unused_bound_of_sequence.py` in testing/knownbugs, an expected failure.
+- **Test:** `TestFailbackKeepsRangeThatTargetUses`, seen to fail without the fix. An unused bound is [another bug](failback-reverts-unused-bound-of-sequence.md).
 - **Cost:** None.

@@ -12,5 +12,5 @@
 - **Test:** `TestSourceRefusesNextvalAfterCutover`, `TestColumnSequencesOfSourceRepeatNoValueOfTarget` and `TestFailedFailbackKeepsSequencesOfSourceFenced`.
   `TestOrdinaryRoleFencesSequences` and `TestOrdinaryRoleCutsOverDespiteEventTrigger` were seen to fail without the procedure.
 - **Cost:** Eight or nine statements for each sequence in the pause, and [the limit of the lock table](cutover-of-many-sequences-exhausts-lock-table.md), now for every role. A subscription
-  whose trigger calls an exhausted sequence stops. A moved `smallint` sequence returns to its range after 32,769 calls. For a role without `SUPERUSER`, a sequence of another
-  owner is not fenced, as `check` notes, and a `DROP OWNED` before the `CALL` loses the original options.
+  whose trigger calls an exhausted sequence stops. A moved `smallint` sequence [can return to its range](fenced-cycling-sequence-reaches-its-range.md). For a role without `SUPERUSER`, a sequence of another
+  owner is not fenced, as `check` notes, and a `DROP OWNED` before the `CALL` [can lose the original options](drop-of-migration-role-leaves-sequences-fenced.md).

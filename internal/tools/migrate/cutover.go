@@ -91,6 +91,11 @@ func Cutover(ctx context.Context, options Options, quietPeriod time.Duration, fa
 		}
 		s.reportProgress("Ordex has all writes and sequences: the application can use it now")
 		s.reportProgress("The source refuses writes until 'ordex migrate failback', or %s", dropStatement)
+		if isDetached, err := s.hasDetachedTriggers(ctx); err != nil {
+			return err
+		} else if isDetached {
+			s.reportProgress("That statement leaves inactive triggers, which CALL %s.drop_triggers() then removes", s.getTriggerSchemaName())
+		}
 		if err := s.dropPublication(ctx); err != nil {
 			return err
 		}

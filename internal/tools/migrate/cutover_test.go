@@ -67,7 +67,7 @@ func TestSourceRefusesNextvalAfterCutover(t *testing.T) {
 			require.NoError(t, Cutover(f.ctx, options, 0, failbackDSN))
 			require.NoError(t, Cutover(f.ctx, f.options, 0, failbackDSN))
 			f.source.MustRun("CREATE SCHEMA other; DROP SCHEMA other")
-			for sequenceName, expected := range map[string]string{"invoices": "ERROR 2200H", "tickets": "-32768", "countdown": "ERROR 2200H"} {
+			for sequenceName, expected := range map[string]string{"invoices": "ERROR 2200H", "tickets": "-32755", "countdown": "ERROR 2200H"} {
 				f.source.Expect("SELECT nextval('"+sequenceName+"')", expected)
 			}
 			f.target.Expect(valuesQuery, "1|11|-3")

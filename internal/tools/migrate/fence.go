@@ -18,12 +18,34 @@ const dropStatementQuery = `SELECT coalesce((SELECT 'CALL %[1]s_sequences.drop_f
 // createFenceFunction takes the names of the fence and of the failback, whose subscription may write.
 const createFenceFunction = `CREATE SCHEMA %[1]s;
 	CREATE FUNCTION %[1]s.refuse_write() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog AS $$ BEGIN
-		IF current_setting('ordex.allow_writes', true) = 'on' OR EXISTS (SELECT FROM pg_stat_subscription WHERE pid = pg_backend_pid() AND subname = '%[2]s') THEN
+		IF current_setting('ordex.allow_writes', true) = 'on' OR EXISTS (SELECT FROM pg_stat_subscription WHERE pid = pg_backend_pid() AND subname = '%[2]s')
+			OR coalesce(to_regnamespace('%[1]s'), to_regnamespace('%[1]s_sequences')) IS NULL THEN
 			RETURN NULL;
 		END IF;
 		RAISE read_only_sql_transaction USING MESSAGE = format('table %%s has moved to Ordex, which would not get this write', TG_RELID::regclass),
 			HINT = format('Write to Ordex. To use this database again, run "ordex migrate failback", or %%s.', (` + dropStatementQuery + `));
 	END $$;`
+
+const (
+	// isLargeFenceQuery takes a number of statements that create triggers. It tells whether one transaction may have too few locks to drop
+	// the fence, which needs up to three for the two statements of a table, and two per sequence.
+	isLargeFenceQuery = `SELECT 1.5 * $1::int + 2 * (SELECT count(*) FROM pg_sequence) > (` + lockHolderCountQuery + `) * current_setting('max_locks_per_transaction')::int`
+	// dropTriggersBlock takes the name of the fence. It drops each detached trigger in a transaction of its own, and then their schema.
+	// The check follows each statement, since a concurrent cutover can create a fence with the same names.
+	dropTriggersBlock = `$$ DECLARE statement text; BEGIN
+		FOREACH statement IN ARRAY ARRAY(SELECT format('DROP TRIGGER IF EXISTS %%I ON %%s', tgname, tgrelid::regclass) FROM pg_trigger
+			WHERE tgfoid = to_regproc('%[1]s_triggers.refuse_write') AND tgparentid = 0 ORDER BY tgname) || 'DROP SCHEMA IF EXISTS %[1]s_triggers CASCADE'::text LOOP
+			EXECUTE statement;
+			IF coalesce(to_regnamespace('%[1]s'), to_regnamespace('%[1]s_sequences')) IS NOT NULL THEN
+				RAISE object_in_use USING MESSAGE = format('the triggers are active; first run %%s', (` + dropStatementQuery + `));
+			END IF;
+			COMMIT;
+		END LOOP;
+	END $$`
+	// detachFenceFunction takes the name of a large fence. Its drop then locks no table, and leaves triggers that admit all writes.
+	detachFenceFunction = `CREATE SCHEMA %[1]s_triggers; ALTER FUNCTION %[1]s.refuse_write SET SCHEMA %[1]s_triggers;
+		CREATE PROCEDURE %[1]s_triggers.drop_triggers() LANGUAGE plpgsql AS ` + dropTriggersBlock
+)
 
 // fenceTriggersQuery takes the names of tables, that of the fence, and that of the failback. It gives the statements that create the triggers.
 // A subscription fires no statement trigger but that of TRUNCATE, and a new partition inherits only row triggers. Those are slow, so they
@@ -44,6 +66,20 @@ func (s *session) getFenceName() string {
 	return "ordex_cutover_" + strings.TrimPrefix(s.state.name, namePrefix)
 }
 
+func (s *session) getTriggerSchemaName() string { return s.getFenceName() + "_triggers" }
+
+func (s *session) hasDetachedTriggers(ctx context.Context) (bool, error) {
+	return queryValue[bool](ctx, s.source, "SELECT to_regnamespace($1) IS NOT NULL", s.getTriggerSchemaName())
+}
+
+// dropDetachedTriggers calls no procedure, which a less privileged role could own.
+func (s *session) dropDetachedTriggers(ctx context.Context) error {
+	if exists, err := s.hasDetachedTriggers(ctx); !exists {
+		return err
+	}
+	return executeStatement(ctx, s.source, fmt.Sprintf("DO "+dropTriggersBlock, s.getFenceName()))
+}
+
 func (s *session) hasFence(ctx context.Context) (bool, error) {
 	return queryValue[bool](ctx, s.source, "SELECT to_regnamespace($1) IS NOT NULL", s.getFenceName())
 }
@@ -53,6 +89,11 @@ func (s *session) createFence(ctx context.Context) error {
 	if exists, err := s.hasFence(ctx); exists || err != nil {
 		return err
 	}
+	if err := s.dropDetachedTriggers(ctx); hasCode(err, pgerrcode.ObjectInUse) {
+		return errStateChanged
+	} else if err != nil {
+		return err
+	}
 	var tableNames []string
 	for _, t := range s.listCreatedTables() {
 		tableNames = append(tableNames, t.Name)
@@ -60,6 +101,11 @@ func (s *session) createFence(ctx context.Context) error {
 	statements, err := queryValues[string](ctx, s.source, fenceTriggersQuery, tableNames, s.getFenceName(), s.getFailbackName())
 	if err != nil {
 		return err
+	}
+	if isLarge, err := queryValue[bool](ctx, s.source, isLargeFenceQuery, len(statements)); err != nil {
+		return err
+	} else if isLarge {
+		statements = append(statements, fmt.Sprintf(detachFenceFunction, s.getFenceName()))
 	}
 	err = executeStatement(ctx, s.source, fmt.Sprintf(createFenceFunction, s.getFenceName(), s.getFailbackName())+strings.Join(statements, ";"))
 	if hasCode(err, pgerrcode.DuplicateSchema, pgerrcode.UniqueViolation) {
@@ -78,7 +124,13 @@ func (s *session) dropFence(ctx context.Context) error {
 	if _, ownerError := s.hasSequenceFence(ctx); err != nil || ownerError != nil {
 		return cmp.Or(err, ownerError)
 	}
-	return executeStatement(ctx, s.source, strings.Replace(statement, "DROP SCHEMA", "DROP SCHEMA IF EXISTS", 1))
+	if err := executeStatement(ctx, s.source, strings.Replace(statement, "DROP SCHEMA", "DROP SCHEMA IF EXISTS", 1)); err != nil {
+		return err
+	}
+	if err := s.dropDetachedTriggers(ctx); err != nil {
+		s.reportProgress("The source accepts writes, but keeps inactive triggers until CALL %s.drop_triggers(): %s", s.getTriggerSchemaName(), getMessage(err))
+	}
+	return nil
 }
 
 // listSharedTableNames returns the tables that are in both databases at present.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
@@ -25,12 +26,11 @@ const (
 				EXECUTE format('SELECT setval($1, last_value, is_called) FROM %%s WHERE last_value BETWEEN $2 AND $3', original.state_id)
 					INTO state USING original.id, original.seqmin, original.seqmax;
 				later_start := nullif(original.seqstart, original.fenced_start);
-				-- A change of the type moves a bound from the limit of the former type to that of the new one.
-				-- Such a limit is the user's if the state or a later start needs it.
+				-- The bound of the fence is its start. It stays if the state or a later start needs it.
 				EXECUTE concat_ws(' ', 'ALTER SEQUENCE', original.id, 'CACHE', original.seqcache,
 					CASE WHEN abs(original.seqincrement::numeric) >= 9223372036854775807 THEN 'INCREMENT ' || original.increment END,
-					CASE WHEN original.seqmin IN (-32768, -2147483648, -9223372036854775808) AND least(state, later_start, original.min) = original.min THEN 'MINVALUE ' || original.min END,
-					CASE WHEN original.seqmax IN (32767, 2147483647, 9223372036854775807) AND greatest(state, later_start, original.max) = original.max THEN 'MAXVALUE ' || original.max END,
+					CASE WHEN original.seqmin = original.fenced_start AND least(state, later_start, original.min) = original.min THEN 'MINVALUE ' || original.min END,
+					CASE WHEN original.seqmax = original.fenced_start AND greatest(state, later_start, original.max) = original.max THEN 'MAXVALUE ' || original.max END,
 					CASE WHEN later_start IS NULL THEN 'START ' || original.start END);
 			END LOOP;
 		END $$;`
@@ -49,19 +49,30 @@ const (
 		CREATE EVENT TRIGGER %[1]s ON sql_drop WHEN TAG IN ('DROP SCHEMA', 'DROP OWNED') EXECUTE FUNCTION %[1]s.restore(); ALTER EVENT TRIGGER %[1]s ENABLE ALWAYS;
 		CREATE EVENT TRIGGER %[1]s_start ON ddl_command_start WHEN TAG IN ('DROP SCHEMA') EXECUTE FUNCTION %[1]s.restore(); ALTER EVENT TRIGGER %[1]s_start ENABLE ALWAYS`
 	// createDropProcedure replaces createRestoringTriggers for a role that is no superuser, and so can create no event trigger.
-	// It moves the function of the tables' triggers, so that a drop of their schema admits no writes with the fence's values.
-	createDropProcedure = `ALTER FUNCTION %[2]s.refuse_write SET SCHEMA %[1]s;
-		CREATE PROCEDURE %[1]s.drop_fence() LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$ BEGIN
+	createDropProcedure = `CREATE PROCEDURE %[1]s.drop_fence() LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$ BEGIN
 			CALL %[1]s.restore_sequences();
 			DROP SCHEMA IF EXISTS %[1]s, %[2]s CASCADE;
 		END $$`
+	// moveFenceFunctionQuery takes the names of both fences. Its statement moves the function of the tables' triggers, so that a drop of
+	// their schema admits no writes with the fence's values. It gives none after detachFenceFunction.
+	moveFenceFunctionQuery = `SELECT format('ALTER FUNCTION %s SET SCHEMA %s', oid::regprocedure, $1::text) FROM pg_proc WHERE pronamespace = to_regnamespace($2)`
+	// transferFenceQuery takes names of schemas. Its statements are useBootstrapRole for a role that is no superuser. Whoever owns the fence can
+	// replace its code, so only the owner of the database qualifies, who can already run code as any role that connects.
+	transferFenceQuery = `SELECT format('ALTER %s %s OWNER TO pg_database_owner', kind, name) FROM pg_namespace n, LATERAL (
+			SELECT 1, 'SCHEMA', nspname::text, nspowner
+			UNION ALL SELECT 2, 'TABLE', oid::regclass::text, relowner FROM pg_class WHERE relnamespace = n.oid AND relkind IN ('r', 'S')
+			UNION ALL SELECT 2, 'ROUTINE', oid::regprocedure::text, proowner FROM pg_proc WHERE pronamespace = n.oid) objects (rank, kind, name, owner)
+		WHERE nspname = ANY ($1) AND pg_get_userbyid(owner) = current_user AND ` + canTransferFence + ` ORDER BY rank`
+	canTransferFence = `(pg_has_role('pg_database_owner', 'USAGE')
+		AND pg_has_role('pg_database_owner', CASE WHEN current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END))`
 	// unfencedSequencesQuery takes the names of sequences, and gives the indexes of those that the role owns, apart from the OIDs in $2.
 	unfencedSequencesQuery = `SELECT index - 1 FROM unnest($1::text[]) WITH ORDINALITY sequences (name, index) JOIN pg_class c ON c.oid = name::regclass
 		WHERE pg_has_role(relowner, 'USAGE') AND c.oid <> ALL (coalesce($2::oid[], '{}')) ORDER BY index`
 
 	// sequenceDefinitionQuery gives a sequenceDefinition. One that a column or an event trigger may use must keep working for the writers that the fence admits.
 	sequenceDefinitionQuery = `SELECT json_build_object('OID', seqrelid::bigint, 'Increment', seqincrement, 'Start', seqstart, 'Min', seqmin, 'Max', seqmax, 'CacheSize', seqcache, 'Cycles', seqcycle, 'SizeBytes', typlen,
-			'IsNeeded', EXISTS (SELECT FROM pg_event_trigger WHERE NOT starts_with(evtname, $2)) OR EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND (
+			'OutlastsFence', (SELECT pg_get_userbyid(relowner) <> current_user FROM pg_class WHERE oid = seqrelid) AND NOT ` + canTransferFence + `,
+			'HasEventTrigger', EXISTS (SELECT FROM pg_event_trigger WHERE NOT starts_with(evtname, $2)), 'HasColumn', EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND (
 				classid = 'pg_attrdef'::regclass AND refobjid = seqrelid OR classid = refclassid AND objid = seqrelid AND deptype IN ('a', 'i'))))
 		FROM pg_sequence JOIN pg_type ON pg_type.oid = seqtypid WHERE seqrelid = $1::text::regclass`
 	// usedValueTemplateQuery takes a sequence, and min or max. If the source has an event trigger, it gives a query for that value of the
@@ -81,8 +92,17 @@ const (
 type sequenceDefinition struct {
 	OID, Increment, Start, Min, Max, CacheSize int64
 	SizeBytes                                  int
-	Cycles, IsNeeded                           bool
+	Cycles, HasEventTrigger, HasColumn         bool
+	// OutlastsFence is true if DROP OWNED BY the role of the migration drops the fence, but not the sequence.
+	OutlastsFence bool
 }
+
+const (
+	// fenceBoundOffset separates the fence's bound from the limit of the type, which a user may choose too.
+	fenceBoundOffset = 13
+	// minUnusedValueCount is more calls of nextval than a stale client makes.
+	minUnusedValueCount = 1 << 30
+)
 
 // sequenceOptions has nil for each option that the fence does not change.
 type sequenceOptions struct{ increment, min, max, start *int64 }
@@ -91,7 +111,7 @@ type sequenceOptions struct{ increment, min, max, start *int64 }
 // CYCLE is not among them, since a later NO CYCLE of the user would look like that of the fence.
 func (d sequenceDefinition) planFence(lastValue int64) (options string, originals sequenceOptions, state sequenceValue) {
 	isAscending := d.Increment > 0
-	if !d.IsNeeded && !d.Cycles {
+	if !d.HasEventTrigger && !d.HasColumn && !d.Cycles {
 		// The increment keeps its sign, on which NO MINVALUE and NO MAXVALUE depend. It leaves the range only from a value of that sign, or from the last one.
 		exhaustedValue := min(lastValue, max(-1, d.Min))
 		if isAscending {
@@ -101,19 +121,22 @@ func (d sequenceDefinition) planFence(lastValue int64) (options string, original
 	}
 	// Any other continues beyond its own range, also after TRUNCATE ... RESTART IDENTITY.
 	typeMax := int64(math.MaxInt64) >> (64 - 8*d.SizeBytes)
-	if !d.IsNeeded && d.SizeBytes < 8 {
-		// It then cycles at each step, instead of using up the few values beyond its range.
+	hasFewUnusedValues := float64(typeMax)/math.Abs(float64(d.Increment)) < minUnusedValueCount
+	if !d.HasEventTrigger && (!d.HasColumn || hasFewUnusedValues) && d.SizeBytes < 8 {
+		// It then cycles or fails after one step, instead of using up the few values beyond its range.
 		options, originals.increment = fmt.Sprint("INCREMENT ", getExtremeIncrement(isAscending), " "), &d.Increment
 	}
 	switch typeMin := -typeMax - 1; {
+	case d.OutlastsFence && !d.HasEventTrigger && !d.Cycles:
+		// Without the triggers, its table would accept keys beyond the range.
 	case isAscending && d.Min > typeMin/2:
 		originals.min, originals.start = &d.Min, &d.Start
-		return options + fmt.Sprintf("MINVALUE %d START %[1]d", typeMin), originals, sequenceValue{lastValue: typeMin}
+		return options + fmt.Sprintf("MINVALUE %d START %[1]d", typeMin+fenceBoundOffset), originals, sequenceValue{lastValue: typeMin + fenceBoundOffset}
 	case !isAscending && d.Max < typeMax/2:
 		originals.max, originals.start = &d.Max, &d.Start
-		return options + fmt.Sprintf("MAXVALUE %d START %[1]d", typeMax), originals, sequenceValue{lastValue: typeMax}
+		return options + fmt.Sprintf("MAXVALUE %d START %[1]d", typeMax-fenceBoundOffset), originals, sequenceValue{lastValue: typeMax - fenceBoundOffset}
 	}
-	// Its type has no unused range. It is exhausted at its last value, to which both a restart and a cycle then return.
+	// It has no usable range beyond its own. It is exhausted at its last value, to which both a restart and a cycle then return.
 	finalValue := d.Min
 	if isAscending {
 		finalValue = d.Max
@@ -133,19 +156,24 @@ func (s *session) getSequenceFenceName() string { return s.getFenceName() + "_se
 
 // hasSequenceFence fails for the fence of a less privileged role, whose code would run with the privileges of this one.
 func (s *session) hasSequenceFence(ctx context.Context) (bool, error) {
-	foreignOwners, err := queryValues[string](ctx, s.source, `SELECT CASE WHEN pg_has_role(nspowner, current_user, 'MEMBER') THEN '' ELSE nspowner::regrole::text END
-		FROM pg_namespace WHERE nspname = $1`, s.getSequenceFenceName())
+	foreignOwners, err := queryValues[string](ctx, s.source, `SELECT CASE WHEN pg_has_role(owner, current_user, 'MEMBER')
+			OR owner <> nspowner AND pg_has_role(nspowner, 'USAGE') AND NOT current_setting('is_superuser')::boolean THEN '' ELSE owner::regrole::text END
+		FROM pg_namespace, LATERAL (SELECT CASE nspowner WHEN 'pg_database_owner'::regrole THEN datdba ELSE nspowner END
+			FROM pg_database WHERE datname = current_database()) owners (owner) WHERE nspname = $1`, s.getSequenceFenceName())
 	if len(foreignOwners) > 0 && foreignOwners[0] != "" {
 		return false, fmt.Errorf("the source's schema %s belongs to role %s; pass that role in --source, as in the cutover", s.getSequenceFenceName(), foreignOwners[0])
 	}
 	return len(foreignOwners) > 0, err
 }
 
+// lockHolderCountQuery gives the number of processes for each of which the lock table has max_locks_per_transaction entries.
+const lockHolderCountQuery = `SELECT sum(setting::int) FROM pg_settings
+	WHERE name IN ('max_connections', 'max_prepared_transactions', 'max_wal_senders', 'max_worker_processes', 'autovacuum_max_workers')`
+
 // checkLockCapacity precedes the cutover, since fenceSequences and its reversal each hold two locks per sequence in one transaction.
 func (s *session) checkLockCapacity(ctx context.Context, sequenceCount int) error {
-	required, err := queryValues[int64](ctx, s.source, `SELECT ceil(2.0 * $1::int / sum(setting::int))::bigint FROM pg_settings
-		WHERE name IN ('max_connections', 'max_prepared_transactions', 'max_wal_senders', 'max_worker_processes', 'autovacuum_max_workers')
-		HAVING 2 * $1::int > sum(setting::int) * current_setting('max_locks_per_transaction')::int`, sequenceCount)
+	required, err := queryValues[int64](ctx, s.source, `SELECT ceil(2.0 * $1::int / holder_count)::bigint FROM (`+lockHolderCountQuery+`) holders (holder_count)
+		WHERE 2 * $1::int > holder_count * current_setting('max_locks_per_transaction')::int`, sequenceCount)
 	if err == nil && len(required) > 0 {
 		return fmt.Errorf("the source's lock table is too small for its %d sequences; set max_locks_per_transaction to at least %d, and restart the source. The migration continues",
 			sequenceCount, required[0])
@@ -170,7 +198,8 @@ func (s *session) fenceSequences(ctx context.Context) error {
 		return err
 	}
 	setRole, createRestoration := "", createDropProcedure
-	if s.source.PgConn().ParameterStatus("is_superuser") == "on" {
+	isSuperuser := s.source.PgConn().ParameterStatus("is_superuser") == "on"
+	if isSuperuser {
 		setRole, createRestoration = useBootstrapRole, createRestoringTriggers
 	}
 	statements := setRole + fmt.Sprintf(createSequenceFence+createRestoration, fenceName, s.getFenceName())
@@ -181,13 +210,21 @@ func (s *session) fenceSequences(ctx context.Context) error {
 		if err := executeStatement(ctx, s.source, statements); err != nil {
 			return err
 		}
+		if !isSuperuser {
+			if err := s.executeGeneratedStatements(ctx, moveFenceFunctionQuery, fenceName, s.getFenceName()); err != nil {
+				return err
+			}
+		}
 		for _, index := range indexes {
 			// Once the application uses the target, a setval there could undo its nextval.
 			if err := s.fenceSequence(ctx, pairs.sourceNames[index], pairs.targetNames[index], !hasFence); err != nil {
 				return err
 			}
 		}
-		return executeStatement(ctx, s.source, "ALTER TABLE "+fenceName+".originals SET LOGGED")
+		if err := executeStatement(ctx, s.source, "ALTER TABLE "+fenceName+".originals SET LOGGED"); err != nil || isSuperuser {
+			return err
+		}
+		return s.executeGeneratedStatements(ctx, transferFenceQuery, []string{fenceName, s.getTriggerSchemaName()})
 	})
 	if hasCode(err, pgerrcode.DuplicateSchema, pgerrcode.UniqueViolation) && !hasFence {
 		if hasFence, _ := s.hasSequenceFence(ctx); hasFence {
@@ -195,6 +232,15 @@ func (s *session) fenceSequences(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// executeGeneratedStatements runs each row of query as a statement in the source.
+func (s *session) executeGeneratedStatements(ctx context.Context, query string, arguments ...any) error {
+	statements, err := queryValues[string](ctx, s.source, query, arguments...)
+	if err != nil || len(statements) == 0 {
+		return err
+	}
+	return executeStatement(ctx, s.source, strings.Join(statements, ";"))
 }
 
 // fenceSequence, if advancesTarget, also advances the target's sequence past the values that the source has given since the cutover.

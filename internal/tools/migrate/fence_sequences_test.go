@@ -35,7 +35,7 @@ func TestColumnSequencesOfSourceRepeatNoValueOfTarget(t *testing.T) {
 			}
 			f.startFollowing()
 			require.NoError(t, Cutover(f.ctx, f.options, 0, failbackDSN))
-			f.source.Expect(valuesQuery, "-2147483648|-9223372036854775808|32767|-2147483648")
+			f.source.Expect(valuesQuery, "-2147483635|-9223372036854775795|32754|-2147483635")
 			f.target.Expect(valuesQuery, "2|1|-1|1")
 			if hasFailback {
 				require.NoError(t, Failback(f.ctx, f.options, 0))
@@ -337,4 +337,102 @@ func TestRepeatedCutoverFencesLaterSequences(t *testing.T) {
 	f.target.Expect("SELECT nextval('receipts')", "1")
 	require.NoError(t, Failback(f.ctx, f.options, 0))
 	f.source.Expect("SELECT nextval('receipts'), nextval('invoices'), nextval('drafts')", "2|2|2")
+}
+
+func TestFailbackKeepsBoundAtLimitOfType(t *testing.T) {
+	f := newFixture(t, "CREATE TABLE items (id serial PRIMARY KEY, rank int GENERATED ALWAYS AS IDENTITY (INCREMENT -1))")
+	f.cutOverWithFailback()
+	f.runInBoth("ALTER SEQUENCE items_id_seq MINVALUE -2147483648; ALTER SEQUENCE items_rank_seq MAXVALUE 2147483647")
+	require.NoError(t, Failback(f.ctx, f.options, 0))
+	f.assertEqualResults(sequenceOptionsQuery)
+	f.source.Expect("INSERT INTO items DEFAULT VALUES RETURNING *", "1|-1\nINSERT 0 1")
+}
+
+func TestColumnSequenceWithFewUnusedValuesNeverReachesItsRange(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE items (id smallserial PRIMARY KEY, line int GENERATED ALWAYS AS IDENTITY (INCREMENT 1000000),
+		rank smallint GENERATED ALWAYS AS IDENTITY (INCREMENT -1 CYCLE))`)
+	f.cutOverWithFailback()
+	f.source.Expect("SELECT max(nextval('items_id_seq')) FROM generate_series(1, 40000)", "ERROR 2200H")
+	f.source.Expect("SELECT max(nextval('items_line_seq')) FROM generate_series(1, 3000)", "ERROR 2200H")
+	f.source.Expect("SELECT min(nextval('items_rank_seq')) > 0 FROM generate_series(1, 40000)", "t")
+	require.NoError(t, Failback(f.ctx, f.options, 0))
+	f.assertEqualResults(sequenceOptionsQuery)
+	f.source.Expect("INSERT INTO items DEFAULT VALUES RETURNING *", "1|1|-1\nINSERT 0 1")
+}
+
+func TestFenceOutlastsDropOfOrdinaryRole(t *testing.T) {
+	f := newFixture(t, "CREATE ROLE app")
+	f.useOrdinaryRole("SELECT 1")
+	f.source.MustRun("GRANT app TO migrator; ALTER DATABASE postgres OWNER TO app; SET LOCAL ROLE app;" + sequenceSchema)
+	f.startFollowing()
+	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+	f.source.MustRun("SET LOCAL ROLE app; CREATE SEQUENCE receipts")
+	f.target.MustRun("CREATE SEQUENCE receipts")
+	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+	f.source.MustRun("DROP OWNED BY migrator CASCADE; DROP ROLE migrator")
+	f.source.Expect("INSERT INTO items DEFAULT VALUES", "ERROR 25006")
+	f.source.MustRun("SET LOCAL ROLE app; CALL " + f.getFenceName() + "_sequences.drop_fence()")
+	f.source.Expect("INSERT INTO items DEFAULT VALUES RETURNING id, nextval('invoices'), nextval('receipts')", "2|2|1\nINSERT 0 1")
+}
+
+func TestLargeFenceIsDroppedWithinLockTable(t *testing.T) {
+	t.Parallel()
+	const schema = sequenceSchema + `CREATE TABLE events (day int PRIMARY KEY) PARTITION BY LIST (day);
+		DO $$ BEGIN FOR i IN 1..160 LOOP EXECUTE format('CREATE TABLE events_%1$s PARTITION OF events FOR VALUES IN (%1$s)', i); END LOOP; END $$`
+	for _, name := range []string{"drop", "failback", "call"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source := clustertest.StartPostgres(t, slices.Concat(sourceServerSettings, []string{"max_locks_per_transaction=10", "max_connections=20", "max_wal_senders=5", "max_worker_processes=5"})...)
+			f := newFixtureWithSource(t, source.DSN, "SELECT 1")
+			client, failbackDSN := f.source, ""
+			switch name {
+			case "call":
+				client = f.useOrdinaryRole("SELECT 1")
+			case "failback":
+				failbackDSN = f.options.TargetDSNs[0]
+			}
+			client.MustRun(schema)
+			f.startFollowing()
+			require.NoError(t, Cutover(f.ctx, f.options, 0, failbackDSN))
+			dropTriggers := "CALL " + f.getFenceName() + "_triggers.drop_triggers()"
+			client.Expect(dropTriggers, "ERROR 55006")
+			client.Expect("INSERT INTO events_1 VALUES (1)", "ERROR 25006")
+			if name == "failback" {
+				require.NoError(t, Failback(f.ctx, f.options, 0))
+			} else {
+				client.MustRun("BEGIN; DROP SCHEMA " + f.getFenceName() + " CASCADE")
+				client.Expect("SELECT count(*) < 100 FROM pg_locks WHERE pid = pg_backend_pid()", "t")
+				client.MustRun("COMMIT")
+				if name == "call" {
+					client.Expect("INSERT INTO items DEFAULT VALUES", "ERROR 25006")
+					client.MustRun("CALL " + f.getFenceName() + "_sequences.drop_fence()")
+				}
+				client.MustRun("INSERT INTO events VALUES (1)")
+				client.MustRun(dropTriggers)
+			}
+			client.Expect("INSERT INTO items DEFAULT VALUES RETURNING id, nextval('invoices')", "2|2\nINSERT 0 1")
+			client.Expect("SELECT nspname FROM pg_namespace WHERE nspname ~ 'ordex'", "")
+		})
+	}
+}
+
+func TestSequenceThatOutlastsFenceGivesNoKeyBeyondItsRange(t *testing.T) {
+	for name, dropsRole := range map[string]bool{"call": false, "drop of role": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, "CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app")
+			client := f.useOrdinaryRole("SELECT 1")
+			f.source.MustRun("GRANT app TO migrator; ALTER DATABASE postgres OWNER TO CURRENT_USER; GRANT CREATE ON DATABASE postgres TO migrator; SET LOCAL ROLE app;" + sequenceSchema)
+			definitions := f.source.MustRun(sequenceOptionsQuery)
+			f.startFollowing()
+			require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+			if dropsRole {
+				f.source.MustRun("DROP OWNED BY migrator CASCADE")
+				f.source.Expect("INSERT INTO items DEFAULT VALUES", "ERROR 2200H")
+				return
+			}
+			client.MustRun("CALL " + f.getFenceName() + "_sequences.drop_fence()")
+			f.source.Expect(sequenceOptionsQuery, definitions)
+			f.source.Expect("INSERT INTO items DEFAULT VALUES RETURNING id, nextval('invoices')", "2|2\nINSERT 0 1")
+		})
+	}
 }

@@ -1,7 +1,7 @@
 -- The objects of the source, in an order in which they can be created, apart from views that depend on later views.
 -- An object's first statement is exact, and any other an approximation. It has none if it cannot be migrated.
 WITH schemas AS (
-	SELECT * FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname <> 'information_schema' AND nspname !~ '^ordex_(cutover|failback|deleted)_[a-z2-7]{10}(_sequences)?$'
+	SELECT * FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname <> 'information_schema' AND nspname !~ '^ordex_(cutover|failback|deleted)_[a-z2-7]{10}(_sequences|_triggers)?$'
 ), extension_members AS (
 	SELECT classid, objid FROM pg_depend WHERE deptype = 'e'
 ), all_relations AS (
@@ -112,7 +112,7 @@ WITH schemas AS (
 	UNION ALL SELECT 13, 'rule', format('%I ON %s', rulename, name), NULL FROM all_relations r JOIN pg_rewrite ON ev_class = r.oid WHERE rulename <> '_RETURN'
 	UNION ALL SELECT 13, 'trigger', format('%I ON %s', tgname, name), ARRAY[pg_get_triggerdef(t.oid)]
 		FROM all_relations r JOIN pg_trigger t ON tgrelid = r.oid WHERE NOT tgisinternal AND tgparentid = 0 AND tgenabled <> 'D'
-			AND tgfoid::regproc::text !~ '^ordex_cutover_[a-z2-7]{10}(_sequences)?\.refuse_write$'
+			AND tgfoid::regproc::text !~ '^ordex_cutover_[a-z2-7]{10}(_sequences|_triggers)?\.refuse_write$'
 	UNION ALL SELECT 13, 'event trigger', quote_ident(evtname), NULL FROM pg_event_trigger WHERE (tableoid, oid) NOT IN (TABLE extension_members)
 	UNION ALL SELECT 13, 'large objects of', quote_ident(current_database()), NULL WHERE EXISTS (SELECT FROM pg_largeobject_metadata)
 	-- Any other member of a schema, such as a domain, a foreign table or an operator.
