@@ -42,3 +42,14 @@ The same command, with fcff79ac. The host withheld 205 s of CPU in the third run
 
 The 4,450 is unexplained: on a quiet host, the search for the rate met two misses of a latency limit in a row, and stopped at its first step.
 The four further runs were made for that reason, and did not repeat it. They show that `peak` costs about a tenth more than in 0.4, in each pair. Its cause was not traced.
+
+The same command, with e68a6225, which has the fixes of claims, escrow waits and the times of commits:
+
+| Measure | f912c521 | e68a6225 | Ratio of the medians |
+| --- | --- | --- | --: |
+| `peak`, goodput, reads/s | 27,100; 30,700; 31,100 | 25,200; 27,100; 21,700 | 0.82 |
+| `peak`, goodput per core | 4,550; 3,960; 5,060 | 4,700; 4,750; 4,520 | 1.03 |
+| Checkouts, 16 clients, per second | 1,630; 1,860; 1,800 | 1,920; 1,710; 1,820 | 1.01 |
+| Checkouts, 128 clients, per second | 6,830; 7,490; 7,040 | 6,810; 6,870; 7,120 | 0.98 |
+| First export after the load, thousand rows/s | 349; 426; 514 | 425; 447; 464 | 1.05 |
+| A later export, thousand rows/s | 764; 686; 883 | 686; 626; 627 | 0.82 |
