@@ -3,11 +3,10 @@
 - **Found by:** An independent tester of recent fixes (a model). No release has it.
 - **Symptom:** A role without `SUPERUSER` cut over. After `DROP OWNED BY` that role with `CASCADE`, the source accepted an insert with the key -2147483648, and another sequence still gave 2200H.
 - **Cause:** [The fence](source-accepts-nextval-after-cutover.md) belongs to that role, which can create no event trigger. Its triggers and the original options are dropped, but the altered options stay.
-- **Fix, in part:** A member of the database's owner gives the fence to `pg_database_owner`. It then outlasts the role: writes get 25006, and the `CALL` restores everything.
-  That owner can already run code as any role that connects. Any other role exhausts the column sequences of other owners, so an insert gets 2200H instead of a negative key.
-- **Open:** For such a role, the options are still lost, though Ordex has them, and so is the value of a column's sequence. One that cycles, or in a source with an event trigger, stays negative.
-- **Rejected:** Giving the fence to the tables' owner, which could then replace the procedure that the more privileged role calls.
+- **Fix, in part:** Such a role exhausts the column sequences of other owners, so an insert gets 2200H instead of a negative key.
+- **Open:** The options are still lost, though Ordex has them, and so is the value of a column's sequence. One that cycles, or in a source with an event trigger, stays negative.
+- **Rejected:** Giving the fence to the tables' owner, which could then replace the procedure that the more privileged role calls. Giving it to `pg_database_owner` [was undone](database-owner-replaces-code-of-fence.md) for the same reason.
 - **Left to try:** A copy of the triggers and the original options for each owner, which only that owner runs.
-- **Test:** `TestFenceOutlastsDropOfOrdinaryRole` and `TestSequenceThatOutlastsFenceGivesNoKeyBeyondItsRange`, seen to fail without the fix, and for the rest
+- **Test:** `TestSequenceThatOutlastsFenceGivesNoKeyBeyondItsRange`, seen to fail without the fix, and for the rest
   `drop_of_migration_role_leaves_sequences_fenced.py` in testing/knownbugs, an expected failure.
-- **Cost:** One more statement for each sequence in the pause. With an exhausted sequence, a writer with `ordex.allow_writes` must give the key.
+- **Cost:** With an exhausted sequence, a writer with `ordex.allow_writes` must give the key.

@@ -32,14 +32,17 @@ const (
 	isLargeFenceQuery = `SELECT 1.5 * $1::int + 2 * (SELECT count(*) FROM pg_sequence) > (` + lockHolderCountQuery + `) * current_setting('max_locks_per_transaction')::int`
 	// dropTriggersBlock takes the name of the fence. It drops each detached trigger in a transaction of its own, and then their schema.
 	// The check follows each statement, since a concurrent cutover can create a fence with the same names.
-	dropTriggersBlock = `$$ DECLARE statement text; BEGIN
+	// A procedure that commits can have no SET clause. SET LOCAL keeps other roles' functions out of its queries.
+	dropTriggersBlock = `$$ DECLARE statement pg_catalog.text; BEGIN
+		SET LOCAL search_path = pg_catalog, pg_temp;
 		FOREACH statement IN ARRAY ARRAY(SELECT format('DROP TRIGGER IF EXISTS %%I ON %%s', tgname, tgrelid::regclass) FROM pg_trigger
 			WHERE tgfoid = to_regproc('%[1]s_triggers.refuse_write') AND tgparentid = 0 ORDER BY tgname) || 'DROP SCHEMA IF EXISTS %[1]s_triggers CASCADE'::text LOOP
+			COMMIT;
 			EXECUTE statement;
+			SET LOCAL search_path = pg_catalog, pg_temp;
 			IF coalesce(to_regnamespace('%[1]s'), to_regnamespace('%[1]s_sequences')) IS NOT NULL THEN
 				RAISE object_in_use USING MESSAGE = format('the triggers are active; first run %%s', (` + dropStatementQuery + `));
 			END IF;
-			COMMIT;
 		END LOOP;
 	END $$`
 	// detachFenceFunction takes the name of a large fence. Its drop then locks no table, and leaves triggers that admit all writes.

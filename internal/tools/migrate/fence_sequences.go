@@ -56,22 +56,13 @@ const (
 	// moveFenceFunctionQuery takes the names of both fences. Its statement moves the function of the tables' triggers, so that a drop of
 	// their schema admits no writes with the fence's values. It gives none after detachFenceFunction.
 	moveFenceFunctionQuery = `SELECT format('ALTER FUNCTION %s SET SCHEMA %s', oid::regprocedure, $1::text) FROM pg_proc WHERE pronamespace = to_regnamespace($2)`
-	// transferFenceQuery takes names of schemas. Its statements are useBootstrapRole for a role that is no superuser. Whoever owns the fence can
-	// replace its code, so only the owner of the database qualifies, who can already run code as any role that connects.
-	transferFenceQuery = `SELECT format('ALTER %s %s OWNER TO pg_database_owner', kind, name) FROM pg_namespace n, LATERAL (
-			SELECT 1, 'SCHEMA', nspname::text, nspowner
-			UNION ALL SELECT 2, 'TABLE', oid::regclass::text, relowner FROM pg_class WHERE relnamespace = n.oid AND relkind IN ('r', 'S')
-			UNION ALL SELECT 2, 'ROUTINE', oid::regprocedure::text, proowner FROM pg_proc WHERE pronamespace = n.oid) objects (rank, kind, name, owner)
-		WHERE nspname = ANY ($1) AND pg_get_userbyid(owner) = current_user AND ` + canTransferFence + ` ORDER BY rank`
-	canTransferFence = `(pg_has_role('pg_database_owner', 'USAGE')
-		AND pg_has_role('pg_database_owner', CASE WHEN current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END))`
 	// unfencedSequencesQuery takes the names of sequences, and gives the indexes of those that the role owns, apart from the OIDs in $2.
 	unfencedSequencesQuery = `SELECT index - 1 FROM unnest($1::text[]) WITH ORDINALITY sequences (name, index) JOIN pg_class c ON c.oid = name::regclass
 		WHERE pg_has_role(relowner, 'USAGE') AND c.oid <> ALL (coalesce($2::oid[], '{}')) ORDER BY index`
 
 	// sequenceDefinitionQuery gives a sequenceDefinition. One that a column or an event trigger may use must keep working for the writers that the fence admits.
 	sequenceDefinitionQuery = `SELECT json_build_object('OID', seqrelid::bigint, 'Increment', seqincrement, 'Start', seqstart, 'Min', seqmin, 'Max', seqmax, 'CacheSize', seqcache, 'Cycles', seqcycle, 'SizeBytes', typlen,
-			'OutlastsFence', (SELECT pg_get_userbyid(relowner) <> current_user FROM pg_class WHERE oid = seqrelid) AND NOT ` + canTransferFence + `,
+			'OutlastsFence', (SELECT pg_get_userbyid(relowner) <> current_user FROM pg_class WHERE oid = seqrelid) AND NOT current_setting('is_superuser')::boolean,
 			'HasEventTrigger', EXISTS (SELECT FROM pg_event_trigger WHERE NOT starts_with(evtname, $2)), 'HasColumn', EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND (
 				classid = 'pg_attrdef'::regclass AND refobjid = seqrelid OR classid = refclassid AND objid = seqrelid AND deptype IN ('a', 'i'))))
 		FROM pg_sequence JOIN pg_type ON pg_type.oid = seqtypid WHERE seqrelid = $1::text::regclass`
@@ -156,10 +147,8 @@ func (s *session) getSequenceFenceName() string { return s.getFenceName() + "_se
 
 // hasSequenceFence fails for the fence of a less privileged role, whose code would run with the privileges of this one.
 func (s *session) hasSequenceFence(ctx context.Context) (bool, error) {
-	foreignOwners, err := queryValues[string](ctx, s.source, `SELECT CASE WHEN pg_has_role(owner, current_user, 'MEMBER')
-			OR owner <> nspowner AND pg_has_role(nspowner, 'USAGE') AND NOT current_setting('is_superuser')::boolean THEN '' ELSE owner::regrole::text END
-		FROM pg_namespace, LATERAL (SELECT CASE nspowner WHEN 'pg_database_owner'::regrole THEN datdba ELSE nspowner END
-			FROM pg_database WHERE datname = current_database()) owners (owner) WHERE nspname = $1`, s.getSequenceFenceName())
+	foreignOwners, err := queryValues[string](ctx, s.source, `SELECT CASE WHEN pg_has_role(nspowner, current_user, 'MEMBER') THEN '' ELSE nspowner::regrole::text END
+		FROM pg_namespace WHERE nspname = $1`, s.getSequenceFenceName())
 	if len(foreignOwners) > 0 && foreignOwners[0] != "" {
 		return false, fmt.Errorf("the source's schema %s belongs to role %s; pass that role in --source, as in the cutover", s.getSequenceFenceName(), foreignOwners[0])
 	}
@@ -221,10 +210,7 @@ func (s *session) fenceSequences(ctx context.Context) error {
 				return err
 			}
 		}
-		if err := executeStatement(ctx, s.source, "ALTER TABLE "+fenceName+".originals SET LOGGED"); err != nil || isSuperuser {
-			return err
-		}
-		return s.executeGeneratedStatements(ctx, transferFenceQuery, []string{fenceName, s.getTriggerSchemaName()})
+		return executeStatement(ctx, s.source, "ALTER TABLE "+fenceName+".originals SET LOGGED")
 	})
 	if hasCode(err, pgerrcode.DuplicateSchema, pgerrcode.UniqueViolation) && !hasFence {
 		if hasFence, _ := s.hasSequenceFence(ctx); hasFence {

@@ -360,19 +360,17 @@ func TestColumnSequenceWithFewUnusedValuesNeverReachesItsRange(t *testing.T) {
 	f.source.Expect("INSERT INTO items DEFAULT VALUES RETURNING *", "1|1|-1\nINSERT 0 1")
 }
 
-func TestFenceOutlastsDropOfOrdinaryRole(t *testing.T) {
-	f := newFixture(t, "CREATE ROLE app")
-	f.useOrdinaryRole("SELECT 1")
-	f.source.MustRun("GRANT app TO migrator; ALTER DATABASE postgres OWNER TO app; SET LOCAL ROLE app;" + sequenceSchema)
+func TestFenceIsIndependentOfDatabaseOwner(t *testing.T) {
+	f := newFixture(t, "CREATE ROLE app; CREATE ROLE billing; GRANT CREATE ON SCHEMA public TO billing")
+	client := f.useOrdinaryRole("SELECT 1")
+	f.source.MustRun("GRANT app, billing TO migrator; ALTER DATABASE postgres OWNER TO app; GRANT CREATE ON DATABASE postgres TO migrator; SET LOCAL ROLE billing;" + sequenceSchema)
 	f.startFollowing()
 	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
-	f.source.MustRun("SET LOCAL ROLE app; CREATE SEQUENCE receipts")
-	f.target.MustRun("CREATE SEQUENCE receipts")
-	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
-	f.source.MustRun("DROP OWNED BY migrator CASCADE; DROP ROLE migrator")
-	f.source.Expect("INSERT INTO items DEFAULT VALUES", "ERROR 25006")
-	f.source.MustRun("SET LOCAL ROLE app; CALL " + f.getFenceName() + "_sequences.drop_fence()")
-	f.source.Expect("INSERT INTO items DEFAULT VALUES RETURNING id, nextval('invoices'), nextval('receipts')", "2|2|1\nINSERT 0 1")
+	// The owner of a routine can replace it, and so run code as each role that writes a table or drops the fence.
+	f.source.Expect("SELECT DISTINCT proowner::regrole FROM pg_proc WHERE pronamespace::regnamespace::text ~ '^ordex_cutover'", "migrator")
+	f.source.MustRun("ALTER DATABASE postgres OWNER TO CURRENT_USER")
+	client.MustRun("CALL " + f.getFenceName() + "_sequences.drop_fence()")
+	f.source.Expect("INSERT INTO items DEFAULT VALUES RETURNING id, nextval('invoices')", "2|2\nINSERT 0 1")
 }
 
 func TestLargeFenceIsDroppedWithinLockTable(t *testing.T) {
@@ -408,6 +406,8 @@ func TestLargeFenceIsDroppedWithinLockTable(t *testing.T) {
 					client.MustRun("CALL " + f.getFenceName() + "_sequences.drop_fence()")
 				}
 				client.MustRun("INSERT INTO events VALUES (1)")
+				// With the caller's search_path, these argument types would match better than those of pg_catalog.format.
+				client.MustRun("CREATE FUNCTION public.format(text, name, regclass) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RAISE 'public.format was called'; END $$")
 				client.MustRun(dropTriggers)
 			}
 			client.Expect("INSERT INTO items DEFAULT VALUES RETURNING id, nextval('invoices')", "2|2\nINSERT 0 1")

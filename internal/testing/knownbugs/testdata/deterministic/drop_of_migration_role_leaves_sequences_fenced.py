@@ -1,6 +1,6 @@
 """docs/migration.md: the source's sequences are restored once it accepts writes again.
 
-A role that is neither a superuser nor a member of the database's owner cuts over. DROP OWNED BY that role, with CASCADE, then removes the fence.
+A role without SUPERUSER cuts over. DROP OWNED BY that role, with CASCADE, then removes the fence.
 Expected: an insert is refused, or gets the key 1.
 Actual: it gets 2200H, and the sequence's original options are lost in the source.
 --control makes the role a superuser.
