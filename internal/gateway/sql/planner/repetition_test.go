@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -38,6 +39,18 @@ func TestOnlyARepeatableHashTableMayBeRebuilt(t *testing.T) {
 		})
 		require.NotNil(t, join, sample)
 		assert.Equal(t, expected, join.(*plan.HashJoin).MayRebuild, sample)
+	}
+}
+
+func TestOuterColumnBoundsTheScanOfARepeatedSource(t *testing.T) {
+	const source = "SELECT customer_id, clock_timestamp() AS read_at FROM orders"
+	for _, item := range []string{source, "SELECT * FROM (" + source + ") inner_source", source + " UNION ALL " + source} {
+		statement, err := buildStatement(loadCatalog(t), "SELECT (SELECT max(read_at) FROM ("+item+") s WHERE s.customer_id = c.id) FROM customers c")
+		require.NoError(t, err, item)
+		assert.Nil(t, findStep(statement.Plan.Steps, func(step plan.Step) bool {
+			filter, isFilter := step.(*plan.Filter)
+			return isFilter && strings.Contains(filter.Predicate.String(), "customer_id")
+		}), item)
 	}
 }
 

@@ -123,6 +123,9 @@ SELECT (SELECT max(n) FROM agents, (SELECT nextval('turns') n) a WHERE id = i) F
 SELECT (WITH a AS (SELECT nextval('turns') n) SELECT n + i FROM a) FROM generate_series(1, 3) i ORDER BY i;
 SELECT (SELECT n FROM (SELECT nextval('turns') n) a) FROM generate_series(1, 3);
 SELECT id FROM agents WHERE EXISTS (SELECT FROM (SELECT nextval('turns') n) a WHERE n = id);
+SELECT (SELECT n FROM (SELECT id, nextval('turns') n FROM agents) a WHERE id = i) FROM generate_series(1, 3) i ORDER BY i;
+SELECT (SELECT max(n) FROM (SELECT id, nextval('turns') n FROM agents UNION ALL SELECT -id, 0 FROM agents) a WHERE id = i) FROM generate_series(1, 3) i ORDER BY i;
+SELECT (SELECT count(*) FROM (SELECT nextval('turns') n UNION ALL SELECT nextval('turns')) a WHERE n > i) FROM generate_series(1, 3) i ORDER BY i;
 SELECT nextval('turns');
 DROP TABLE agents;
 DROP SEQUENCE turns;

@@ -355,7 +355,7 @@ func (g *joinGraph) isExport() bool {
 
 // canHash reports whether node may be read once into a hash table, as an alternative to choices.
 func (g *joinGraph) canHash(node *joinNode, choices []*joinChoice) bool {
-	if node.Join != plan.Inner || !node.inputs.IsEmpty() || node.IsRepeated && node.required == 0 || node.IsEndless() {
+	if node.Join != plan.Inner || !node.inputs.IsEmpty() || node.startsEachExecution() || node.IsEndless() {
 		return false
 	}
 	// A page must not read a whole table on the word of statistics that may be out of date.

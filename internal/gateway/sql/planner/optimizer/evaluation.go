@@ -73,13 +73,30 @@ func hasVolatileRows(parent, child *logical.Query) bool {
 }
 
 // canPrecedeVolatileSlots reports whether condition may filter the rows of the volatile query of node before that locks
-// them or computes its select list. As in PostgreSQL, it must read only stable columns of node.
+// them or computes its select list. As in PostgreSQL, it must read only stable columns of node, and those of enclosing
+// queries if node runs in each execution.
 func canPrecedeVolatileSlots(condition expr.Expr, node *joinNode) bool {
-	if node.Query.IsMaterialized || node.Query.UnionColumns != nil || logical.IsVolatile(condition) {
+	if node.Query.IsMaterialized || logical.IsVolatile(condition) {
 		return false
 	}
-	inputs, isVolatile := logical.GetInputSlots(condition), func(value expr.Expr) bool { return logical.IsVolatile(value) }
-	return node.outputs.ContainsAll(inputs) && !inputs.Intersects(findComputedSlots(node.Query, isVolatile, (*logical.Relation).IsVolatile))
+	inputs := logical.GetInputSlots(condition)
+	return (node.startsEachExecution() || node.Query.UnionColumns == nil && node.outputs.ContainsAll(inputs)) && !hasVolatileSlot(node.Query, inputs)
+}
+
+// startsEachExecution reports whether requireRepeatedNodeFirst applies to n.
+func (n *joinNode) startsEachExecution() bool { return n.IsRepeated && n.required == 0 }
+
+// hasVolatileSlot reports whether query, or a branch of it, computes one of slots from something volatile.
+func hasVolatileSlot(query *logical.Query, slots logical.SlotSet) bool {
+	for _, branch := range query.Relations {
+		for i, output := range branch.UnionOutputs {
+			if slots.Has(query.UnionColumns[i]) && (logical.IsVolatile(output) || hasVolatileSlot(branch.Query, logical.GetInputSlots(output))) {
+				return true
+			}
+		}
+	}
+	isVolatile := func(value expr.Expr) bool { return logical.IsVolatile(value) }
+	return slots.Intersects(findComputedSlots(query, isVolatile, (*logical.Relation).IsVolatile))
 }
 
 // readsVolatileSlot reports whether child reads a value that parent computes anew for each of its rows.
