@@ -76,8 +76,9 @@ func (l *leader) beginRecovery(ctx context.Context, request *metapb.BeginRecover
 					confirmed[index] = loss
 				}
 				// A late report or commit can raise the required position. The operator has accepted the loss of all that the survivor lacks.
-				if !loss.IsAbandoned && found.Position == (replication.Position{Term: loss.Survivor.Term, Index: loss.Survivor.Index}) {
-					loss.Required = group.GetRequiredPosition()
+				// A better replica that has answered since may lack the survivor's last entry, and would then be overwritten.
+				if !loss.IsAbandoned && !found.Position.Less(replication.Position{Term: loss.Survivor.Term, Index: loss.Survivor.Index}) && len(found.Replicas) > 0 {
+					loss.Required, loss.Survivor.Term, loss.Survivor.Index = group.GetRequiredPosition(), found.Position.Term, found.Position.Index
 				}
 			})
 		}
@@ -138,8 +139,10 @@ func (l *leader) assignMovedReplicas(ctx context.Context, _ time.Time) error {
 		inspections.Go(func() error {
 			replicas, assignedIDs := l.findSurvivors(ctx, groupID, liveIDs).Replicas, slices.Concat(group.StoreIds, group.TargetStoreIds)
 			unassigned := slices.DeleteFunc(slices.Clone(replicas), func(replica replication.Response) bool { return slices.Contains(assignedIDs, replica.Node.ID) })
-			// Placement re-forms the group from a majority of assigned replicas, and copies from an unassigned one if that is better.
-			if len(unassigned) == 0 || 2*(len(replicas)-len(unassigned)) > placement.ReplicaCount {
+			// Placement re-forms the group from a majority of assigned replicas. A report sees only those, so one must be the best.
+			if len(unassigned) == 0 || 2*(len(replicas)-len(unassigned)) > placement.ReplicaCount && slices.ContainsFunc(replicas, func(replica replication.Response) bool {
+				return slices.Contains(assignedIDs, replica.Node.ID) && proto.Equal(replica.State.GetLast(), replicas[0].State.GetLast())
+			}) {
 				return nil
 			}
 			liveAssignedIDs := slices.DeleteFunc(slices.Clone(assignedIDs), func(storeID uint32) bool { return !slices.Contains(liveIDs, storeID) })

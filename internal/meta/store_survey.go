@@ -177,10 +177,10 @@ func (s *storeSurvey) addUnreportedGroups(holders map[uint32][]uint32, topology 
 }
 
 // mayLackMovedKeys reports whether the replicas of a group can have missed a lost move, whose source can continue from other stores
-// and has not named its destinations. Two replicas without a leader can both have been replaced by lost repairs.
+// and has not named its destinations. Lost repairs can have replaced any number of replicas.
 func mayLackMovedKeys(found replication.Survivors, holders map[uint32][]uint32, areDestinationsKnown bool) bool {
-	mayLag := len(found.Replicas) == 1 || !areDestinationsKnown && !replication.SurveyGroup(found.Replicas, 0).HasLeader
-	return mayLag && !found.IsComplete && slices.ContainsFunc(slices.Collect(maps.Values(holders)), func(storeIDs []uint32) bool {
+	mayLag := len(found.Replicas) == 1 && !found.IsComplete || !areDestinationsKnown && !found.HasAllVoters(placement.ReplicaCount)
+	return mayLag && slices.ContainsFunc(slices.Collect(maps.Values(holders)), func(storeIDs []uint32) bool {
 		return !slices.Contains(storeIDs, found.Replicas[0].Node.ID)
 	})
 }
@@ -208,8 +208,7 @@ func (s *storeSurvey) raiseSurvivorPositions(
 		found, exists := survivors[survivor.GroupId]
 		position := replication.Position{Term: survivor.Term, Index: survivor.Index}
 		if len(found.Replicas) > 0 && found.Position == position && mayLackMovedKeys(found, holders, areDestinationsKnown) {
-			position = getLastPosition(found)
-			position.Index++
+			position = found.GetSuccessorPosition(placement.ReplicaCount)
 		}
 		if needed := destinations[survivor.GroupId]; hasVersion && exists && position.Less(needed) {
 			position = needed

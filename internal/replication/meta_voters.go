@@ -178,11 +178,8 @@ func (m *member) forgetCommittedChange() {
 	}
 }
 
-// findLastChange returns nil for a store group, and if meta's voters have never changed.
+// findLastChange returns nil if the voters have never changed, and for a store group whose last change has left the log.
 func (m *member) findLastChange() *replicationpb.VoterChange {
-	if m.groupID != metaGroupID {
-		return nil
-	}
 	entry, committed := m.readLastChange(math.MaxUint64), m.metaRecord.GetCommittedChange()
 	if entry != nil && decodePosition(committed.GetPosition()).Less(getEntryPosition(entry)) {
 		return decodeVoterChange(entry)

@@ -19,6 +19,35 @@ type Survivors struct {
 	IsComplete bool
 }
 
+// HasAllVoters reports whether Replicas has the last voters of the best one, so that the group cannot have continued without them.
+// If its log no longer names those, voterCount replicas must follow a leader or have equal logs.
+func (s Survivors) HasAllVoters(voterCount int) bool {
+	best := s.Replicas[0].State
+	if change := best.GetLastChange(); change != nil {
+		return !slices.ContainsFunc(change.GetNodeIds(), func(nodeID uint32) bool {
+			return !slices.ContainsFunc(s.Replicas, func(replica Response) bool { return replica.Node.ID == nodeID })
+		})
+	}
+	leaderID, agreeingCount := best.GetReport().GetLeaderNodeId(), 0
+	for _, replica := range s.Replicas {
+		if leaderID != 0 && replica.State.GetReport().GetLeaderNodeId() == leaderID || decodePosition(replica.State.GetLast()) == decodePosition(best.GetLast()) {
+			agreeingCount++
+		}
+	}
+	return agreeingCount >= voterCount
+}
+
+// GetSuccessorPosition returns a position that the group has reached if it has continued without Replicas, and that those cannot reach.
+func (s Survivors) GetSuccessorPosition(voterCount int) Position {
+	position := decodePosition(s.Replicas[0].State.GetLast())
+	position.Index++
+	// A running majority can append entries, and only a later epoch can have replaced it.
+	if survey := SurveyGroup(s.Replicas, 0); 2*survey.VoterCount > voterCount {
+		position.Term = getFirstTerm(survey.Epoch+1) - 1
+	}
+	return position
+}
+
 // FindSurvivors inspects a group on nodes. It changes nothing.
 func (c *Coordinator) FindSurvivors(ctx context.Context, groupID uint32, required Position, nodes []Node) Survivors {
 	responses, _ := c.callAll(ctx, controlTimeout, nodes, &replicationpb.ControlRequest{GroupId: groupID, Required: required.encode()})

@@ -8,4 +8,4 @@
   destinations: it lacks a majority, lags itself, or was dropped.
 - **Failed attempt:** Without the case of a group that lags itself, 1,000 rows remained. Two such groups had moved keys to a third on the same stores.
 - **Test:** `TestRecoveryWaitsForTheSuccessorsOfTwoReplacedReplicas`, which was seen to fail without the fix.
-- **Cost:** Such a recovery needs a second run. If all three stores of a group were replaced, only those answer and its source is silent, the survey cannot tell; the report warns of lost moves.
+- **Cost:** Such a recovery needs a second run. [Other replaced replicas](meta-recovery-continues-from-a-replaced-quorum.md) still passed.

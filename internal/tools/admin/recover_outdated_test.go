@@ -170,6 +170,68 @@ func TestRecoveryWaitsForTheSuccessorsOfTwoReplacedReplicas(t *testing.T) {
 	}
 }
 
+func TestRecoveryWaitsForTheSuccessorsOfAReplacedQuorum(t *testing.T) {
+	for name, replacesAll := range map[string]bool{"three replicas restart": true, "two replicas elect a leader": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newMetaLossFixture(t, 6, "--disable-balancer", "--repair-delay=2s")
+			require.NoError(t, f.Split(t.Context(), "items", 12, nil))
+			f.stopMetaSurvivor()
+			destinations, sources := f.partitionStoresByFirstGroup()
+			waitForRepair := func(liveStoreCount int) {
+				f.waitUntil(func(status *admin.Status) bool {
+					return status.LiveStoreCount == liveStoreCount && status.UnderReplicatedGroupCount == 0 && status.UnavailableGroupCount == 0
+				})
+			}
+			for _, store := range destinations[:2] {
+				store.Pause()
+			}
+			added, err := f.cluster.AddStores(t.Context(), 3)
+			require.NoError(t, err)
+			waitForRepair(7)
+			silent := slices.Concat(added, sources)
+			if replacesAll {
+				for _, store := range destinations {
+					store.Kill()
+				}
+				waitForRepair(6)
+			} else {
+				silent = append(silent, destinations[2])
+			}
+			require.NoError(t, f.Scatter(t.Context(), "items", nil))
+			lostGroups := f.getStatus().Groups
+			for _, store := range slices.Concat(f.cluster.Metas[1:], silent) {
+				store.Kill()
+			}
+			if replacesAll {
+				f.start(destinations...)
+			} else {
+				destinations[0].Resume()
+				destinations[1].Resume()
+			}
+			plan, _ := f.loseMetaQuorum()
+			require.ErrorContains(t, f.BeginRecovery(t.Context(), plan), "has lost entries too")
+
+			f.start(silent...)
+			f.waitUntil(func(status *admin.Status) bool { return status.LiveStoreCount == 9 })
+			// The report must name the successors, which meta has not assigned to their groups.
+			replacedIDs, err := f.FindStores(t.Context(), []string{destinations[0].Address, destinations[1].Address, destinations[2].Address})
+			require.NoError(t, err)
+			if !replacesAll {
+				replacedIDs = replacedIDs[:2]
+			}
+			f.runRecovery(f.waitForPlan(func(plan *admin.RecoveryPlan) bool {
+				return len(plan.UnreachableGroupIDs) == 0 && !slices.ContainsFunc(plan.Groups, func(loss admin.GroupLoss) bool {
+					return slices.Contains(replacedIDs, loss.StoreID) && slices.ContainsFunc(lostGroups, func(group admin.GroupStatus) bool {
+						return group.ID == loss.Survivor.GroupId && group.RangeCount > 0
+					})
+				})
+			}))
+			f.executeWithRetries("SELECT count(*) FROM items")
+			assert.Equal(t, rowCount, f.queryInteger("SELECT count(note) FROM items"))
+		})
+	}
+}
+
 func TestRecoveryOfMetaCommitsWithoutAMajorityOfAnyGroup(t *testing.T) {
 	f := newMetaLossFixture(t, 3, "--disable-balancer")
 	f.stopMetaSurvivor()
