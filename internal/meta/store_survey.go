@@ -208,7 +208,9 @@ func (s *storeSurvey) raiseSurvivorPositions(
 		found, exists := survivors[survivor.GroupId]
 		position := replication.Position{Term: survivor.Term, Index: survivor.Index}
 		if len(found.Replicas) > 0 && found.Position == position && mayLackMovedKeys(found, holders, areDestinationsKnown) {
-			position = found.GetSuccessorPosition(placement.ReplicaCount)
+			// No replica reaches this term. One that returns with more entries can have been replaced too.
+			epoch := replication.SurveyGroup(found.Replicas, 0).Epoch + state.LostVersionCount
+			position = replication.Position{Term: uint64(epoch) << 32, Index: getLastPosition(found).Index + 1}
 		}
 		if needed := destinations[survivor.GroupId]; hasVersion && exists && position.Less(needed) {
 			position = needed

@@ -37,17 +37,6 @@ func (s Survivors) HasAllVoters(voterCount int) bool {
 	return agreeingCount >= voterCount
 }
 
-// GetSuccessorPosition returns a position that the group has reached if it has continued without Replicas, and that those cannot reach.
-func (s Survivors) GetSuccessorPosition(voterCount int) Position {
-	position := decodePosition(s.Replicas[0].State.GetLast())
-	position.Index++
-	// A running majority can append entries, and only a later epoch can have replaced it.
-	if survey := SurveyGroup(s.Replicas, 0); 2*survey.VoterCount > voterCount {
-		position.Term = getFirstTerm(survey.Epoch+1) - 1
-	}
-	return position
-}
-
 // FindSurvivors inspects a group on nodes. It changes nothing.
 func (c *Coordinator) FindSurvivors(ctx context.Context, groupID uint32, required Position, nodes []Node) Survivors {
 	responses, _ := c.callAll(ctx, controlTimeout, nodes, &replicationpb.ControlRequest{GroupId: groupID, Required: required.encode()})
