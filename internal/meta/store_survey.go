@@ -185,6 +185,17 @@ func mayLackMovedKeys(found replication.Survivors, holders map[uint32][]uint32, 
 	})
 }
 
+// hasSilentSource reports whether a group without a majority is on other stores than groupID, and so can have moved keys to it unseen.
+func hasSilentSource(groupID uint32, survivors map[uint32]replication.Survivors, holders map[uint32][]uint32) bool {
+	for otherID, found := range survivors {
+		isElsewhere := slices.ContainsFunc(holders[otherID], func(storeID uint32) bool { return !slices.Contains(holders[groupID], storeID) })
+		if len(holders[groupID]) > 0 && isElsewhere && 2*len(found.Replicas) < placement.ReplicaCount {
+			return true
+		}
+	}
+	return false
+}
+
 // raiseSurvivorPositions keeps a group from continuing without keys that a lost move has given it, since the source has deleted them.
 // survivors has the groups of command that are not dropped. Older clusters would count every group below its destination's
 // position as lagging, so they ignore destinations.
@@ -207,10 +218,12 @@ func (s *storeSurvey) raiseSurvivorPositions(
 		survivor := loss.Survivor
 		found, exists := survivors[survivor.GroupId]
 		position := replication.Position{Term: survivor.Term, Index: survivor.Index}
+		// No replica reaches this term. One that returns later, even with more entries, can have been replaced too.
+		unreachableTerm := uint64(replication.SurveyGroup(found.Replicas, position.Epoch()).Epoch+state.LostVersionCount) << 32
 		if len(found.Replicas) > 0 && found.Position == position && mayLackMovedKeys(found, holders, areDestinationsKnown) {
-			// No replica reaches this term. One that returns with more entries can have been replaced too.
-			epoch := replication.SurveyGroup(found.Replicas, 0).Epoch + state.LostVersionCount
-			position = replication.Position{Term: uint64(epoch) << 32, Index: getLastPosition(found).Index + 1}
+			position = replication.Position{Term: unreachableTerm, Index: getLastPosition(found).Index + 1}
+		} else if exists && len(found.Replicas) == 0 && hasSilentSource(survivor.GroupId, survivors, holders) {
+			position = replication.Position{Term: unreachableTerm, Index: max(position.Index, 1)}
 		}
 		if needed := destinations[survivor.GroupId]; hasVersion && exists && position.Less(needed) {
 			position = needed

@@ -171,7 +171,9 @@ func TestRecoveryWaitsForTheSuccessorsOfTwoReplacedReplicas(t *testing.T) {
 }
 
 func TestRecoveryWaitsForTheSuccessorsOfAReplacedQuorum(t *testing.T) {
-	for name, replacesAll := range map[string]bool{"three replicas restart": true, "two replicas elect a leader": false} {
+	for name, scenario := range map[string]struct{ replacesAll, missesSurvey bool }{
+		"two replicas elect a leader": {}, "three replicas restart": {replacesAll: true}, "three replicas miss the survey": {replacesAll: true, missesSurvey: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := newMetaLossFixture(t, 6, "--disable-balancer", "--repair-delay=2s")
 			require.NoError(t, f.Split(t.Context(), "items", 12, nil))
@@ -189,7 +191,7 @@ func TestRecoveryWaitsForTheSuccessorsOfAReplacedQuorum(t *testing.T) {
 			require.NoError(t, err)
 			waitForRepair(7)
 			silent := slices.Concat(added, sources)
-			if replacesAll {
+			if scenario.replacesAll {
 				for _, store := range destinations {
 					store.Kill()
 				}
@@ -202,15 +204,18 @@ func TestRecoveryWaitsForTheSuccessorsOfAReplacedQuorum(t *testing.T) {
 			for _, store := range slices.Concat(f.cluster.Metas[1:], silent) {
 				store.Kill()
 			}
-			if replacesAll {
-				f.start(destinations...)
-			} else {
+			if !scenario.replacesAll {
 				destinations[0].Resume()
 				destinations[1].Resume()
+			} else if !scenario.missesSurvey {
+				f.start(destinations...)
 			}
 			plan, _ := f.loseMetaQuorum()
 			// It fails once the stores answer this client.
 			t.Log(f.BeginRecovery(t.Context(), plan))
+			if scenario.missesSurvey {
+				f.start(destinations...)
+			}
 			f.waitForPlan(func(plan *admin.RecoveryPlan) bool { return plan.Meta == nil && len(plan.Groups) > 0 })
 
 			f.start(silent...)
@@ -218,7 +223,7 @@ func TestRecoveryWaitsForTheSuccessorsOfAReplacedQuorum(t *testing.T) {
 			// The report must name the successors, which meta has not assigned to their groups.
 			replacedIDs, err := f.FindStores(t.Context(), []string{destinations[0].Address, destinations[1].Address, destinations[2].Address})
 			require.NoError(t, err)
-			if !replacesAll {
+			if !scenario.replacesAll {
 				replacedIDs = replacedIDs[:2]
 			}
 			f.runRecovery(f.waitForPlan(func(plan *admin.RecoveryPlan) bool {
