@@ -180,17 +180,35 @@ func (s *moveSearch) listHolders(current rangemap.Range) ([]uint32, error) {
 	return holderIDs, nil
 }
 
-// haveCommonKey reports whether two groups have one key in a range. Each skips to the next key of the other.
+// haveCommonKey reports whether two groups have one key in a range, outside their unfinished moves. Each skips to the next key of the other.
 func (s *moveSearch) haveCommonKey(firstID, secondID uint32, current rangemap.Range) (bool, error) {
 	key, err := s.findFirstKey(firstID, &storepb.Span{Start: current.Start, End: current.End})
 	for key != nil && err == nil {
 		previous := key
 		if key, err = s.findFirstKey(secondID, &storepb.Span{Start: key, End: current.End}); bytes.Equal(key, previous) {
-			return true, err
+			moving := s.findMovingSpan(firstID, secondID, key)
+			if moving == nil || bytes.Compare(moving.End, current.End) >= 0 {
+				return moving == nil, err
+			}
+			key, err = s.findFirstKey(secondID, &storepb.Span{Start: moving.End, End: current.End})
 		}
 		firstID, secondID = secondID, firstID
 	}
 	return false, err
+}
+
+// findMovingSpan returns the span with key of an unfinished move between two groups, or nil.
+func (s *moveSearch) findMovingSpan(firstID, secondID uint32, key []byte) *storepb.Span {
+	groupIDs := []uint32{firstID, secondID}
+	for _, move := range slices.Concat(s.unfinishedMoves[firstID], s.unfinishedMoves[secondID]) {
+		for _, span := range move.Spans {
+			if slices.Contains(groupIDs, move.SourceGroupId) && slices.Contains(groupIDs, move.DestinationGroupId) &&
+				(rangemap.Range{Start: span.Start, End: span.End}).Contains(key) {
+				return span
+			}
+		}
+	}
+	return nil
 }
 
 // findForeignRanges skips from each key that the group has but does not own to the end of its range.

@@ -36,6 +36,7 @@ func TestSearchForLostMoves(t *testing.T) {
 		"both copies are outdated":       {keys: [3]string{"bd", "abcde"}, laggingGroupIDs: []uint32{1, 2}, expectedOwners: "11111"},
 		"moved and merged":               {keys: [3]string{"ae", "bcd"}, laggingGroupIDs: []uint32{1, 2}, expectedOwners: "12221"},
 		"outdated and current copy":      {keys: [3]string{"", "abcde", "bd"}, laggingGroupIDs: []uint32{1, 2}, expectedOwners: "33333"},
+		"moved, and copying more":        {keys: [3]string{"abcd", "bce"}, hasMove: [3]bool{true, true}, laggingGroupIDs: []uint32{1, 2}, expectedOwners: "11112"},
 	} {
 		search := moveSearch{
 			recovery: &metapb.Recovery{LaggingGroupIds: test.laggingGroupIDs},
