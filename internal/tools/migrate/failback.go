@@ -215,10 +215,11 @@ func Failback(ctx context.Context, options Options, quietPeriod time.Duration) e
 		}
 		hasFailback, subscriptionError := s.hasFailback(ctx)
 		hasFence, fenceError := s.hasFence(ctx)
-		if err := cmp.Or(subscriptionError, fenceError); err != nil {
+		hasDetachedTriggers, triggerError := s.hasDetachedTriggers(ctx)
+		if err := cmp.Or(subscriptionError, fenceError, triggerError); err != nil {
 			return err
 		}
-		isComplete = isComplete || s.state.phase == phaseReturned && hasFence && !hasFailback
+		isComplete = isComplete || s.state.phase == phaseReturned && (hasFence || hasDetachedTriggers) && !hasFailback
 		if !isComplete && (!hasFailback || !s.state.isAfterCutover()) {
 			return errors.New("the source has no subscription from 'ordex migrate cutover --failback'")
 		}

@@ -377,7 +377,7 @@ func TestLargeFenceIsDroppedWithinLockTable(t *testing.T) {
 	t.Parallel()
 	const schema = sequenceSchema + `CREATE TABLE events (day int PRIMARY KEY) PARTITION BY LIST (day);
 		DO $$ BEGIN FOR i IN 1..160 LOOP EXECUTE format('CREATE TABLE events_%1$s PARTITION OF events FOR VALUES IN (%1$s)', i); END LOOP; END $$`
-	for _, name := range []string{"drop", "failback", "call"} {
+	for _, name := range []string{"drop", "failback", "repeated failback", "call"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			source := clustertest.StartPostgres(t, slices.Concat(sourceServerSettings, []string{"max_locks_per_transaction=10", "max_connections=20", "max_wal_senders=5", "max_worker_processes=5"})...)
@@ -386,7 +386,7 @@ func TestLargeFenceIsDroppedWithinLockTable(t *testing.T) {
 			switch name {
 			case "call":
 				client = f.useOrdinaryRole("SELECT 1")
-			case "failback":
+			case "failback", "repeated failback":
 				failbackDSN = f.options.TargetDSNs[0]
 			}
 			client.MustRun(schema)
@@ -395,7 +395,14 @@ func TestLargeFenceIsDroppedWithinLockTable(t *testing.T) {
 			dropTriggers := "CALL " + f.getFenceName() + "_triggers.drop_triggers()"
 			client.Expect(dropTriggers, "ERROR 55006")
 			client.Expect("INSERT INTO events_1 VALUES (1)", "ERROR 25006")
-			if name == "failback" {
+			if name == "repeated failback" {
+				// The first failback ends in the state of one that is killed after the drop of the fence.
+				client.MustRun(`CREATE FUNCTION refuse_drop() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'DROP TRIGGER is refused'; END $$;
+					CREATE EVENT TRIGGER refuse_drop ON ddl_command_start WHEN TAG IN ('DROP TRIGGER') EXECUTE FUNCTION refuse_drop(); ALTER EVENT TRIGGER refuse_drop ENABLE ALWAYS`)
+				require.NoError(t, Failback(f.ctx, f.options, 0))
+				client.MustRun("INSERT INTO events VALUES (1); DROP FUNCTION refuse_drop CASCADE")
+			}
+			if failbackDSN != "" {
 				require.NoError(t, Failback(f.ctx, f.options, 0))
 			} else {
 				client.MustRun("BEGIN; DROP SCHEMA " + f.getFenceName() + " CASCADE")
