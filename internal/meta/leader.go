@@ -121,7 +121,14 @@ func (s *server) runLeaderTasks(ctx context.Context, history *historyWatch, isFi
 	})
 	tasks.Go(func() { repeatTask(ctx, "releasing advisory locks", metapb.HeartbeatInterval, l.removeAbandonedOwners) })
 	tasks.Go(func() { repeatTask(ctx, "starting the change log", metapb.HeartbeatInterval/4, l.confirmCapture) })
-	tasks.Go(func() { repeatTask(ctx, "logging the time", state.IdleEntryInterval/2, l.logIdleTime) })
+	tasks.Go(func() {
+		// After waitForPredecessorClock, the last entry is already IdleEntryInterval old. The first tick repeats a failed call.
+		// An entry with an earlier time would hide a step from the next leader until a commit has recorded it.
+		if l.readWallTime() > l.machine.GetLastEntryTime() {
+			_ = l.logIdleTime(ctx, now)
+		}
+		repeatTask(ctx, "logging the time", state.IdleEntryInterval/2, l.logIdleTime)
+	})
 	tasks.Go(func() { l.flushSamples(ctx) })
 	tasks.Go(func() { repeatTask(ctx, "truncating the change log", truncationInterval, l.truncateChangeLog) })
 	tasks.Go(func() {

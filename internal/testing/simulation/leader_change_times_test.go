@@ -170,3 +170,30 @@ func TestArchiveContinuesAfterACrashBetweenACommitAndItsSample(t *testing.T) {
 		a.requireRestorable(a.insertRow())
 	})
 }
+
+// The first restart's leader waits for its predecessor's clock, and must log its own time before the second restart.
+func TestStepAfterTwoRestartsOfMetaShiftsNoRead(t *testing.T) {
+	runHistoryTest(t, []string{"--history-retention=1h"}, func(s *shop) {
+		restartMeta := func(step time.Duration) {
+			for _, member := range s.metas {
+				member.crash(100)
+			}
+			s.clockOffset.Add(int64(-step))
+			for _, member := range s.metas {
+				member.restart()
+			}
+		}
+		for round := range 5 {
+			time.Sleep(10 * time.Second)
+			restartMeta(0)
+			s.waitUntil(progress, s.checkHealth)
+			time.Sleep(time.Duration(round+1) * 50 * time.Millisecond)
+			readTime := time.Now().Add(time.Duration(s.clockOffset.Load()))
+			restartMeta(5 * time.Second)
+			s.execute("UPDATE accounts SET balance = balance + 1 WHERE id = 1")
+			time.Sleep(8 * time.Second)
+			_, err := s.connect(1).session.send(simpleQuery, formatReadTime(readTime)+readBalances)
+			require.ErrorContains(s.t, err, "is ambiguous", "round %d", round)
+		}
+	})
+}
