@@ -173,3 +173,17 @@ func TestVariantsOfAReportStayWithinLimits(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestNestedCompetingPlansAreBounded(t *testing.T) {
+	schema := plannertest.NewCatalog(t, 1, "CREATE TABLE t (id int PRIMARY KEY, a int, b int); CREATE INDEX ON t (a); CREATE INDEX ON t (b)")
+	text := "WITH step0 AS (TABLE t)"
+	for level := range 14 {
+		text += fmt.Sprintf(", step%d AS (SELECT t.id, q.a, q.b FROM t JOIN step%d q ON q.a = t.id ORDER BY t.b LIMIT 5)", level+1, level)
+	}
+	query, err := parser.ParseQuery(text + " TABLE step14")
+	require.NoError(t, err)
+	const limitBytes = 64 << 20
+	statement, err := planner.Build(schema, query, planner.Options{Memory: limitedMemory(limitBytes)})
+	require.NoError(t, err)
+	require.Less(t, statement.SizeBytes, limitBytes)
+}

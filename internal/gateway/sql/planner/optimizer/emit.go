@@ -79,6 +79,9 @@ func (e *emitter) emitStatement(best *queryPlan, output []int) ([]plan.Step, err
 	pipeline := e.newRootPipeline()
 	pipeline.emitQuery(best)
 	pipeline.require(output...)
+	if e.reservationError != nil {
+		return nil, e.reservationError
+	}
 	var live logical.SlotSet
 	live.Add(output...)
 	steps, err := e.pruneSteps(pipeline.steps, &live)
@@ -170,8 +173,14 @@ func (p *pipeline) finish() []plan.Step {
 
 // emitQuery appends the steps of query. The pipeline must have one row so far, or none.
 func (p *pipeline) emitQuery(best *queryPlan) {
+	p.emittedQueryCount++
+	if p.emittedQueryCount > thoroughEffort {
+		p.reservationError = p.reserveMemory()
+	}
 	switch {
-	case len(best.alternatives) > 0:
+	case p.reservationError != nil:
+	// Each competing plan repeats its subqueries, so nested ones would grow exponentially.
+	case len(best.alternatives) > 0 && p.emittedQueryCount <= thoroughEffort:
 		p.emitAlternatives(best)
 	case best.keyRange != nil:
 		p.emitKeyRangeScan(best)

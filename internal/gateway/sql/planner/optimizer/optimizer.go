@@ -51,6 +51,8 @@ type optimizer struct {
 	// sharedQueries lists those that are normalized.
 	sharedQueries []*logical.SharedQuery
 	effort        int
+	// emittedQueryCount counts each copy of a query in the plan.
+	emittedQueryCount int
 	// boundSlotCount is the number of slots before the search.
 	boundSlotCount int
 	plans          map[planKey]*queryPlan
@@ -149,12 +151,12 @@ func (o *optimizer) adoptRootQuery(query *logical.Query, output []int) {
 	query.CollectSlots(&o.readSlots, new(logical.SlotSet))
 }
 
-// reserveMemory pays for the search so far. It also fails once the statement is canceled.
+// reserveMemory pays for the search and the emitted steps so far. It also fails once the statement is canceled.
 func (o *optimizer) reserveMemory() error {
 	if o.reservationError != nil || o.options.ReserveTotal == nil {
 		return o.reservationError
 	}
-	return o.options.ReserveTotal(effortBytes*max(o.effort-thoroughEffort, 0) + o.indexViewBytes)
+	return o.options.ReserveTotal(effortBytes*(max(o.effort-thoroughEffort, 0)+max(o.emittedQueryCount-thoroughEffort, 0)) + o.indexViewBytes)
 }
 
 // isSearchMinimal reports that the search leaves out the variants of a plan. Nested queries multiply their number.
