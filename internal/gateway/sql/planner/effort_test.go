@@ -187,3 +187,20 @@ func TestNestedCompetingPlansAreBounded(t *testing.T) {
 	require.NoError(t, err)
 	require.Less(t, statement.SizeBytes, limitBytes)
 }
+
+func TestNestedCompetingPlansWithLongConditionsAreBounded(t *testing.T) {
+	schema := plannertest.NewCatalog(t, 1, "CREATE TABLE t (id int PRIMARY KEY, a int, b int); CREATE INDEX ON t (a); CREATE INDEX ON t (b)")
+	values := "0"
+	for value := range 400 {
+		values += fmt.Sprint(", ", value+1)
+	}
+	text := "WITH step0 AS (TABLE t)"
+	for level := range 12 {
+		text += fmt.Sprintf(", step%d AS (SELECT t.id, q.a, q.b FROM t JOIN step%d q ON q.a = t.id WHERE t.a IN (%s) ORDER BY t.b LIMIT 5)", level+1, level, values)
+	}
+	query, err := parser.ParseQuery(text + " TABLE step12")
+	require.NoError(t, err)
+	statement, err := planner.Build(schema, query, planner.Options{Memory: limitedMemory(256 << 20)})
+	require.NoError(t, err)
+	require.Less(t, statement.SizeBytes, 20<<20)
+}

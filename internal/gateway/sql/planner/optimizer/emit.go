@@ -26,6 +26,8 @@ type emitter struct {
 	// sharedValues has the skip scans of subqueries, and subqueryValues lists those that no competing plan can avoid.
 	sharedValues   map[*columnValues]*plan.SharedQuery
 	subqueryValues []*columnValues
+	// emittedTermCount sums countTerms over the copies of queries.
+	emittedTermCount int
 	// err is the first error from planning a delayed subquery.
 	err error
 }
@@ -180,7 +182,7 @@ func (p *pipeline) emitQuery(best *queryPlan) {
 	switch {
 	case p.reservationError != nil:
 	// Each competing plan repeats its subqueries, so nested ones would grow exponentially.
-	case len(best.alternatives) > 0 && p.emittedQueryCount <= thoroughEffort:
+	case len(best.alternatives) > 0 && p.emittedQueryCount <= thoroughEffort && p.emittedTermCount <= maxCompetingTermCount:
 		p.emitAlternatives(best)
 	case best.keyRange != nil:
 		p.emitKeyRangeScan(best)
@@ -189,8 +191,22 @@ func (p *pipeline) emitQuery(best *queryPlan) {
 	}
 }
 
+// countTerms measures the expressions and table columns of query, without its subqueries.
+func countTerms(query *logical.Query) (termCount int) {
+	for expression := range query.ListExpressions() {
+		termCount += expr.MeasureSize(expression, maxCompetingTermCount)
+	}
+	for _, relation := range query.Relations {
+		if relation.Table != nil {
+			termCount += len(relation.Table.Columns)
+		}
+	}
+	return termCount
+}
+
 func (p *pipeline) emitPlan(best *queryPlan) {
 	g, query := best.graph, best.graph.query
+	p.emittedTermCount += countTerms(query)
 	var joined relationSet
 	volatileSlots := p.delayComputedSlots(g, &joined)
 	p.addFilter(g.listInitialConditions())

@@ -35,6 +35,8 @@ const (
 	effortBytes = 8 << 10
 	// termBytes is the same for each term of a copy of an index's expression.
 	termBytes = 256
+	// maxCompetingTermCount is the number of emitted terms after which a query gets no competing plans.
+	maxCompetingTermCount = 50_000
 )
 
 // optimizer holds the state for one statement.
