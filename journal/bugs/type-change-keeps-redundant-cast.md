@@ -1,8 +1,12 @@
-# A change of type kept a cast of a column to its old type
+# A change of type keeps a cast of a column to its old type
 
-- **Found by:** An independent reviewer of [the fix for implicit casts](type-change-omits-remaining-implicit-casts.md) (a model), with random changes. It precedes that fix.
-- **Symptom:** `CHECK (value::int > 0)` refused 5,000,000,000 after a change from `integer` to `bigint`. `value::date <= '2020-01-02'` accepted noon of that day after one from `date` to `timestamp`. PostgreSQL does neither.
+- **Found by:** Independent testers of [the fix for implicit casts](type-change-omits-remaining-implicit-casts.md) (models), with random changes. It precedes that fix.
+- **Symptom:** `CHECK (value::int > 0)` refuses 5,000,000,000 after a change from `integer` to `bigint`. `value::date <= '2020-01-02'` accepts noon of that day after one from `date` to `timestamp`. PostgreSQL does neither.
 - **Cause:** PostgreSQL does not store a cast that does nothing, and a definition is stored as it was written.
-- **Fix:** A change between numbers, texts or times removes such casts, unless the expression needs one for the new type, where PostgreSQL refuses the change.
-- **Test:** `converted_literals.sql`, which fails without the fix.
-- **Cost:** As in PostgreSQL, a query that writes the cast no longer matches such an index.
+- **Tried, and undone:** da9e6dae removed such a cast in a change between numbers, texts or times, unless the new type needed it. A later change could need it, though.
+  With an index on `amount::bigint % 7`, a change to `numeric` and then to `text` gave 42883, as in PostgreSQL. That had worked, and `ordex chaos` failed in 4 of 31 runs.
+  A query that wrote the cast also stopped matching the index.
+- **Open:** The definition does what its text says.
+- **Left to try:** Remove the cast only from constraints, and keep the written text for a later change that needs it.
+- **Test:** `type_change_keeps_redundant_cast.py` in testing/knownbugs, an expected failure. `TestTypeChangesKeepAWrittenCast` fails with the undone fix.
+- **Cost:** None, since nothing changed.

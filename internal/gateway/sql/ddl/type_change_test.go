@@ -75,3 +75,14 @@ func TestTypeChangeKeepsIndexesThatHaveTheSameMeaning(t *testing.T) {
 		client.Expect("INSERT INTO tasks VALUES ("+row+")", "ERROR 23505")
 	}
 }
+
+// PostgreSQL does not store the cast while the column is a bigint, and so refuses the change to text.
+func TestTypeChangesKeepAWrittenCast(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	client.MustRun("CREATE TABLE payments (amount bigint); CREATE UNIQUE INDEX ON payments ((amount::bigint % 7)); INSERT INTO payments VALUES (1)")
+	client.MustRun("ALTER TABLE payments ALTER amount TYPE numeric")
+	client.MustRun("ALTER TABLE payments ALTER amount TYPE text")
+	client.Expect("INSERT INTO payments VALUES ('2')", "INSERT 0 1")
+	client.Expect("INSERT INTO payments VALUES ('8')", "ERROR 23505")
+}

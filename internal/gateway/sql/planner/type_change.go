@@ -7,7 +7,6 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
@@ -25,32 +24,6 @@ func ParseForTypeChange(ctx *expr.Context, definition catalog.Definition, table,
 	if err != nil {
 		return nil, err
 	}
-	// PostgreSQL refuses the change if the expression needs such a cast for the new type.
-	if simplified := proto.CloneOf(root); removeRedundantCasts(simplified, table, next) && convertForTypeChange(ctx, simplified, table, next) == nil {
-		if _, err := findTypes(simplified, next); err == nil {
-			return simplified, nil
-		}
-	}
-	return root, convertForTypeChange(ctx, root, table, next)
-}
-
-// removeRedundantCasts removes each cast of a column to its type in table, which PostgreSQL does not store, if it has a similar one in next.
-func removeRedundantCasts(root *pg.Node, table, next *catalog.Table) (hasChanged bool) {
-	previous, _ := findTypes(root, table)
-	current, _ := findTypes(root, next)
-	syntaxtree.Walk(root, func(node *pg.Node) bool {
-		column := node.GetTypeCast().GetArg()
-		oldType, newType := previous.nodeTypes[column], current.nodeTypes[column]
-		if column.GetColumnRef() != nil && previous.nodeCalls[node] == nil && oldType != newType && haveSameOrder(oldType, newType) {
-			node.Node, hasChanged = column.Node, true
-		}
-		return true
-	})
-	return hasChanged
-}
-
-// convertForTypeChange rewrites root as ParseForTypeChange describes.
-func convertForTypeChange(ctx *expr.Context, root *pg.Node, table, next *catalog.Table) error {
 	previous, err := findTypes(root, table)
 	if err == nil {
 		err = previous.assignedTypes.resolveTimes(ctx, func(literal types.Datum, target types.Type) bool {
@@ -68,7 +41,7 @@ func convertForTypeChange(ctx *expr.Context, root *pg.Node, table, next *catalog
 			hasChanged, err = change.keepLiteralTypes(root)
 		}
 	}
-	return err
+	return root, err
 }
 
 // keepLiteralTypes casts each quoted literal whose meaning would change to its old type.

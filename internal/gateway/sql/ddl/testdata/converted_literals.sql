@@ -330,14 +330,7 @@ INSERT INTO literals VALUES (10, 9)
 INSERT INTO literals VALUES (9, 10)
 DROP TABLE literals
 
--- A cast of a column to its own type is not kept.
-CREATE TABLE literals (value int CHECK (value::int > 0)); ALTER TABLE literals ALTER value TYPE bigint
-INSERT INTO literals VALUES (5000000000)
-INSERT INTO literals VALUES (0)
-DROP TABLE literals
-CREATE TABLE literals (value date CHECK (value::date <= '2020-01-02')); ALTER TABLE literals ALTER value TYPE timestamp
-INSERT INTO literals VALUES ('2020-01-02 12:00')
-DROP TABLE literals
+-- A written cast that changes values is kept.
 CREATE TABLE literals (value numeric CHECK (value::numeric(5, 0) <> 2)); ALTER TABLE literals ALTER value TYPE real
 INSERT INTO literals VALUES (2.1)
 DROP TABLE literals
