@@ -17,7 +17,7 @@ const dropStatementQuery = `SELECT coalesce((SELECT 'CALL %[1]s_sequences.drop_f
 
 // createFenceFunction takes the names of the fence and of the failback, whose subscription may write.
 const createFenceFunction = `CREATE SCHEMA %[1]s;
-	CREATE FUNCTION %[1]s.refuse_write() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog AS $$ BEGIN
+	CREATE FUNCTION %[1]s.refuse_write() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$ BEGIN
 		IF current_setting('ordex.allow_writes', true) = 'on' OR EXISTS (SELECT FROM pg_stat_subscription WHERE pid = pg_backend_pid() AND subname = '%[2]s')
 			OR coalesce(to_regnamespace('%[1]s'), to_regnamespace('%[1]s_sequences')) IS NULL THEN
 			RETURN NULL;

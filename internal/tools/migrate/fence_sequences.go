@@ -20,7 +20,9 @@ const (
 		CREATE UNLOGGED TABLE %[1]s.originals (id regclass PRIMARY KEY, state_id regclass, increment bigint, min bigint, max bigint, start bigint, fenced_start bigint);
 		CREATE PROCEDURE %[1]s.restore_sequences() LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$ DECLARE original record; state bigint; later_start bigint; BEGIN
 			PERFORM set_config('ordex.allow_writes', 'on', true);
-			FOR original IN SELECT * FROM %[1]s.originals JOIN pg_sequence ON seqrelid = id LOOP
+			-- A member of pg_write_all_data can set state_id to a view, whose functions would run as the caller.
+			FOR original IN SELECT * FROM %[1]s.originals JOIN pg_sequence ON seqrelid = id
+				WHERE EXISTS (SELECT FROM pg_class WHERE oid = state_id AND relnamespace = '%[1]s'::regnamespace) LOOP
 				-- This gives the sequence a new file, so that a rollback also undoes setval.
 				EXECUTE format('ALTER SEQUENCE %%s CACHE %%s', original.id, original.seqcache);
 				EXECUTE format('SELECT setval($1, last_value, is_called) FROM %%s WHERE last_value BETWEEN $2 AND $3', original.state_id)

@@ -366,11 +366,15 @@ func TestFenceIsIndependentOfDatabaseOwner(t *testing.T) {
 	f.source.MustRun("GRANT app, billing TO migrator; ALTER DATABASE postgres OWNER TO app; GRANT CREATE ON DATABASE postgres TO migrator; SET LOCAL ROLE billing;" + sequenceSchema)
 	f.startFollowing()
 	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+	f.source.MustRun("SET LOCAL ROLE billing; CREATE SEQUENCE receipts")
+	f.target.MustRun("CREATE SEQUENCE receipts")
+	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+	f.source.Expect("SELECT nextval('receipts')", "ERROR 2200H")
 	// The owner of a routine can replace it, and so run code as each role that writes a table or drops the fence.
 	f.source.Expect("SELECT DISTINCT proowner::regrole FROM pg_proc WHERE pronamespace::regnamespace::text ~ '^ordex_cutover'", "migrator")
 	f.source.MustRun("ALTER DATABASE postgres OWNER TO CURRENT_USER")
 	client.MustRun("CALL " + f.getFenceName() + "_sequences.drop_fence()")
-	f.source.Expect("INSERT INTO items DEFAULT VALUES RETURNING id, nextval('invoices')", "2|2\nINSERT 0 1")
+	f.source.Expect("INSERT INTO items DEFAULT VALUES RETURNING id, nextval('invoices'), nextval('receipts')", "2|2|1\nINSERT 0 1")
 }
 
 func TestLargeFenceIsDroppedWithinLockTable(t *testing.T) {
@@ -442,4 +446,19 @@ func TestSequenceThatOutlastsFenceGivesNoKeyBeyondItsRange(t *testing.T) {
 			f.source.Expect("INSERT INTO items DEFAULT VALUES RETURNING id, nextval('invoices')", "2|2\nINSERT 0 1")
 		})
 	}
+}
+
+func TestFenceReadsNoViewOfOtherRole(t *testing.T) {
+	f := newFixture(t, sequenceSchema)
+	f.startFollowing()
+	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+	f.source.MustRun(`CREATE ROLE app IN ROLE pg_read_all_data, pg_write_all_data; SET LOCAL ROLE app;
+		CREATE FUNCTION pg_temp.raise_error() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RAISE 'the view was read as %', current_user; END $$;
+		CREATE TEMP VIEW pg_stat_subscription AS SELECT pid, pid::name AS subname, pid::bigint AS last_value, true AS is_called FROM pg_temp.raise_error() pid`)
+	// In a SECURITY DEFINER function or the action of a foreign key, the trigger runs as another role than that of the session.
+	f.source.Expect("INSERT INTO items VALUES (7)", "ERROR 25006")
+
+	f.source.MustRun("SET LOCAL ROLE app; UPDATE " + f.getFenceName() + "_sequences.originals SET state_id = 'pg_temp.pg_stat_subscription' WHERE id = 'invoices'::regclass")
+	f.dropSourceFence()
+	f.source.Expect("INSERT INTO items DEFAULT VALUES RETURNING id", "2\nINSERT 0 1")
 }
