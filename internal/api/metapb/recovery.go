@@ -8,7 +8,7 @@ import (
 
 // The methods of a recovery, from cluster version 4 on. All but the last are log commands.
 const (
-	MethodMarkMetaBehind  transport.Method = 182 // Empty; only a forced epoch logs it
+	MethodMarkMetaBehind  transport.Method = 182 // Empty; a forced epoch logs it, or a search before cluster version 5
 	MethodBeginRecovery   transport.Method = 183 // BeginRecoveryCommand; Empty
 	MethodAdvanceRecovery transport.Method = 184 // AdvanceRecoveryCommand; Empty
 	MethodPreviewMember   transport.Method = 185 // Empty to any member; MemberPreview

@@ -11,7 +11,9 @@ import (
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/meta/state"
 	"ordex.invalid/ordex.git/internal/replication"
 )
 
@@ -44,10 +46,14 @@ func advanceSearch(ctx context.Context, cluster Cluster, recovery *metapb.Recove
 	}}
 	groupIDs := slices.DeleteFunc(slices.Clone(recovery.SearchedGroupIds), func(groupID uint32) bool { return view.Topology.GetGroup(groupID).IsDropped })
 	ledIDs := slices.DeleteFunc(slices.Clone(groupIDs), func(groupID uint32) bool { return cluster.GetGroupStatus(groupID).LeaderStoreID == 0 })
-	if recovery.KnownTimestamp != 0 {
+	hasVersion := cluster.Machine.GetClusterVersion() >= version.Correctness
+	if recovery.KnownTimestamp != 0 || recovery.HasOutdatedCatalog && !hasVersion {
 		found, err := search.findUnknownGroups(view.Topology, ledIDs)
 		if err != nil {
 			return err
+		}
+		if len(found) > 0 && !hasVersion {
+			return addGroupsBeforeUpgrade(ctx, cluster, recovery, found)
 		}
 		if len(found) > 0 {
 			return cluster.Propose(ctx, metapb.MethodAdvanceRecovery, &metapb.AdvanceRecoveryCommand{Timestamp: recovery.Timestamp, FoundGroups: found}, nil)
@@ -66,6 +72,24 @@ func advanceSearch(ctx context.Context, cluster Cluster, recovery *metapb.Recove
 	}
 	command.RangeEdits = rangemap.AppendEdits(nil, edits)
 	return cluster.Propose(ctx, metapb.MethodAdvanceRecovery, command, nil)
+}
+
+// addGroupsBeforeUpgrade adds found to the search with the commands of cluster version 4, in which only a meta that is behind
+// can create a closed group. If the leader changes between them, its successor repeats the survey and the search.
+func addGroupsBeforeUpgrade(ctx context.Context, cluster Cluster, recovery *metapb.Recovery, found []*metapb.Position) error {
+	if !recovery.IsMetaBehind {
+		if err := cluster.Propose(ctx, metapb.MethodMarkMetaBehind, &metapb.Empty{}, nil); err != nil {
+			return err
+		}
+	}
+	view := cluster.Machine.GetView()
+	command := &metapb.BeginRecoveryCommand{NewestTimestamp: view.Timestamp, SearchedGroupIds: cluster.Machine.GetRecovery().SearchedGroupIds}
+	for _, survivor := range found {
+		command.Groups = append(command.Groups, state.NewFoundRecord(view.Topology, survivor))
+		command.Losses = append(command.Losses, &metapb.GroupLoss{Survivor: survivor})
+		command.SearchedGroupIds = append(command.SearchedGroupIds, survivor.GroupId)
+	}
+	return cluster.Propose(ctx, metapb.MethodBeginRecovery, command, nil)
 }
 
 // findUnknownGroups returns the groups that have received keys from one of groupIDs and are missing from topology.

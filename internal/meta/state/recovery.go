@@ -251,15 +251,18 @@ func (s *state) advanceRecovery(request *metapb.AdvanceRecoveryCommand) (*metapb
 	return &metapb.Empty{}, nil
 }
 
-// addFoundGroup makes the search wait for a group that only lost entries have created. It is assigned to arbitrary stores until
-// those with its replicas return.
+// NewFoundRecord assigns a group that only lost entries have created to arbitrary stores, until those with its replicas return.
+func NewFoundRecord(topology *feed.Topology, survivor *metapb.Position) *replicationpb.GroupRecord {
+	return &replicationpb.GroupRecord{Id: survivor.GroupId, Version: LostVersionCount, Epoch: survivor.GetEpoch() + LostVersionCount, StoreIds: topology.ListGroups()[0].StoreIds}
+}
+
+// addFoundGroup makes the search wait for a group that only lost entries have created.
 func (s *state) addFoundGroup(survivor *metapb.Position) {
 	if len(s.recovery.SearchedGroupIds) == 0 || s.view.Topology.GetGroup(survivor.GroupId) != nil {
 		return
 	}
-	storeIDs := s.view.Topology.ListGroups()[0].StoreIds
 	s.groupProgress[survivor.GroupId] = &groupProgress{}
-	s.publish(&metapb.Update{Groups: []*replicationpb.GroupRecord{{Id: survivor.GroupId, Version: LostVersionCount, Epoch: survivor.GetEpoch() + LostVersionCount, StoreIds: storeIDs}}})
+	s.publish(&metapb.Update{Groups: []*replicationpb.GroupRecord{NewFoundRecord(s.view.Topology, survivor)}})
 	update := &metapb.Update{}
 	s.closeGroup(survivor, update)
 	s.publish(update)

@@ -82,3 +82,11 @@ func TestCloneAppliesAnEntryOfALaterTerm(t *testing.T) {
 	applied := clone.GetAppliedPosition()
 	require.NoError(t, clone.Apply([]replication.Entry{{Position: replication.Position{Term: applied.Term + 1, Index: applied.Index + 1}}}))
 }
+
+func TestUpgradeDuringASearchSetsKnownTimestamp(t *testing.T) {
+	d := newDriver(t)
+	recoverFromMetaLoss(d, 1)
+	require.Zero(t, d.GetRecovery().KnownTimestamp)
+	d.Run(metapb.MethodRaiseVersion, &metapb.ClusterVersion{Version: uint32(version.Correctness)}, nil)
+	require.NotZero(t, d.GetRecovery().KnownTimestamp, "only then does the search follow the destinations of moves")
+}

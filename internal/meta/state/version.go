@@ -22,6 +22,10 @@ func (s *state) raiseVersion(request *metapb.ClusterVersion) (*metapb.ClusterVer
 	if !s.keepsHistory() {
 		s.history.oldestTimestamp = s.view.Timestamp
 	}
+	// A search that began at an older version must go on following the destinations of moves. Any move may have been lost.
+	if !s.hasVersion(version.Correctness) && request.Version >= uint32(version.Correctness) && s.recovery.HasOutdatedCatalog && len(s.recovery.SearchedGroupIds) > 0 {
+		s.recovery.KnownTimestamp = 1
+	}
 	s.clusterVersion = max(s.clusterVersion, request.Version)
 	return &metapb.ClusterVersion{Version: s.clusterVersion}, nil
 }
