@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -106,6 +107,19 @@ func (db *DB) checkRead(err error) error {
 		slog.Warn("a read of recent rows met damage", "error", err.Error())
 	}
 	return err
+}
+
+// statisticsRetryDelay paces Pebble's table statistics. They retry a damaged table at once, which starves its repair on a single core.
+// It is short, since a failed compaction reports its error under Pebble's mutex.
+const statisticsRetryDelay = time.Millisecond
+
+func (db *DB) handleBackgroundError(err error) {
+	if errors.Is(err, pebble.ErrCancelledCompaction) {
+		return
+	}
+	if pebble.IsCorruptionError(db.checkRead(err)) {
+		time.Sleep(statisticsRetryDelay)
+	}
 }
 
 // ListDamage returns an error for each group that has keys within the bounds of a damaged file.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -127,6 +128,23 @@ func TestDamageThatTableStatisticsMeetIsRepaired(t *testing.T) {
 	batch.DeleteRecords(testSpace, getRecordName(10), getRecordName(20))
 	require.NoError(t, batch.Commit())
 	require.NoError(t, db.Flush())
+	f.requireRepair(db)
+}
+
+func TestTableStatisticsPauseBetweenReadsOfADamagedTable(t *testing.T) {
+	const expectedReadCount = 400
+	f := newDamageFixture(t)
+	var readCount atomic.Int64
+	f.config.FS = errorfs.Wrap(injectReadErrors(f.tablePath), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && operation.Path == f.tablePath {
+			readCount.Add(1)
+		}
+		return nil
+	}))
+	db := f.open()
+	startTime, startCount := time.Now(), readCount.Load()
+	require.Eventually(t, func() bool { return readCount.Load() >= startCount+expectedReadCount }, time.Minute, time.Millisecond)
+	require.Greater(t, time.Since(startTime), expectedReadCount/2*statisticsRetryDelay)
 	f.requireRepair(db)
 }
 

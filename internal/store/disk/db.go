@@ -176,11 +176,7 @@ func (db *DB) buildOptions(config Config) *pebble.Options {
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(machine.GetCoreCount()/2, 1), 3) },
 		Logger:                     logger{},
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) {
-				if !errors.Is(err, pebble.ErrCancelledCompaction) {
-					_ = db.checkRead(err)
-				}
-			},
+			BackgroundError: db.handleBackgroundError,
 			WriteStallBegin: func(pebble.WriteStallBeginInfo) { db.stallCount.Add(1) },
 			WriteStallEnd:   func() { db.stallCount.Add(-1) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { db.damaged.add(info.Path, info.Details) },
