@@ -159,6 +159,7 @@ Start with [the executor](decisions/executor.md), [snapshots](decisions/snapshot
 - [From 30 machines to 300](measurements/fleet.md)
 - [Twenty billion orders on 300 stores](measurements/full-size.md)
 - [Update-heavy soaks](measurements/soak.md)
+- [Fault runs of version 5](measurements/version-5-fault-runs.md)
 - [Leads that showed no bug](measurements/leads-without-a-bug.md)
 - [Independent check of the promises](measurements/independent-check.md)
 - [Independent check of escrow and SERIALIZABLE](measurements/escrow-and-serializable-check.md)

@@ -1,0 +1,21 @@
+# Fault runs of version 5
+
+All ran on one virtual machine with 32 cores, beside other tests. `ordex chaos` had its default faults and 36 s of load in each run.
+
+| Commit | Runs | Result |
+| --- | --- | --- |
+| 81c2f02d | 8 of `ordex chaos`, seeds from 3001000, with `--max-outage 0` | No violation |
+| 280d9b10 | 31 of `ordex chaos`, seeds from 3002000, eight at a time | 11 failed, as below. None lost a commit or gave a wrong answer. |
+| 839e6da9 | 24 of `ordex chaos`, seeds 3002000 to 3002023, six at a time | No violation |
+| 839e6da9 | 20 of an independent history checker, 70 s each, with seed 1799545953 | No violation. That seed lost updates on 0.4. |
+
+Each series of `ordex chaos` was started for 100 runs, and stopped early to free the machine.
+
+| Failed seeds | Cause |
+| --- | --- |
+| 3002012, 3002016, 3002024, 3002027 | 42883 from a change of type, by [a fix that was then undone](../bugs/type-change-keeps-redundant-cast.md) |
+| 3002004 | An import did not finish beside [a starved store](../bugs/damaged-table-starves-store-on-one-core.md), which is fixed |
+| 3002023 to 3002025 | An outage exceeded its limit by 1.4 to 2.0 s. |
+| 3002026 to 3002030 | The final requests did not all finish within 2 minutes. They progressed slowly, and every group was healthy. |
+
+The last two rows are the last eight runs. Just after them, the load average was 236, and the host withheld about 60% of the CPU. That is their likely cause, which was not confirmed.
