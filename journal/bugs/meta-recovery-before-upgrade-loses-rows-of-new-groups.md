@@ -10,7 +10,8 @@
 - **Rejected:** `MethodPutGroups` cannot skip record versions, and would leave the group open until the next command. `admin upgrade` needs every node, so the search cannot wait for it.
 - **Open:** The binary of 0.4 records neither destinations nor the IDs of groups on the stores. If it made the lost moves, only a running store of a new group reveals that group: 599 of 1,200 rows remained.
   One random history at version 4, with growth, three replaced stores and nine of eleven silent, kept 5,500 of 6,000 rows in one of three runs with the fix (4,000 before it). Its second
-  report had named three lagging groups. The cause is unknown, and no short script shows it.
+  report had named only three of the six old groups, so the others had continued without a confirmation. That led to [a loss with the same report](meta-recovery-trusts-a-replaced-majority-of-a-source.md),
+  which needs no new group and occurs at version 5 too. It may be the cause, but the run's logs were not kept. Four more runs of that history, and four of a version without randomness, lost nothing.
 - **Left to try:** Keep the search open until `--abandon-groups` if a source's `min_route_version` shows a lost move, it names no destination, and no searched group has received keys from it.
 - **Test:** `TestRecoveryBeforeUpgradeWaitsForGroupsOfLostEntries` and `TestUpgradeDuringASearchSetsKnownTimestamp`, which were seen to fail without the fix. For the remainder,
   `meta_recovery_loses_rows_that_previous_release_moved.py` in testing/knownbugs, an expected failure.
