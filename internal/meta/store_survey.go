@@ -185,11 +185,12 @@ func mayLackMovedKeys(found replication.Survivors, holders map[uint32][]uint32, 
 	})
 }
 
-// hasSilentSource reports whether a group without a majority is on other stores than groupID, and so can have moved keys to it unseen.
+// hasSilentSource reports whether a group with a silent voter is on other stores than groupID, and so can have moved keys to it unseen.
+// A majority proves nothing, since lost repairs can have replaced it.
 func hasSilentSource(groupID uint32, survivors map[uint32]replication.Survivors, holders map[uint32][]uint32) bool {
 	for otherID, found := range survivors {
 		isElsewhere := slices.ContainsFunc(holders[otherID], func(storeID uint32) bool { return !slices.Contains(holders[groupID], storeID) })
-		if len(holders[groupID]) > 0 && isElsewhere && 2*len(found.Replicas) < placement.ReplicaCount {
+		if len(holders[groupID]) > 0 && isElsewhere && (2*len(found.Replicas) < placement.ReplicaCount || !found.HasAllVoters(placement.ReplicaCount)) {
 			return true
 		}
 	}

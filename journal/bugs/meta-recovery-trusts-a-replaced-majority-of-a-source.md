@@ -6,7 +6,8 @@
   remained after all stores had returned, in four of four runs at cluster version 4 and three of three at version 5. With the replaced stores started last, all remained in both runs.
 - **Cause:** [A silent group needs a confirmation](meta-recovery-continues-from-a-replaced-quorum.md) only if `hasSilentSource` finds another group without a majority. Two replaced replicas count as
   one, although the same survey finds that they may lag, and they name none of the later destinations. Once the source has its successors, the search ignores its destinations' positions for known groups.
-- **Open:** No fix was attempted, for lack of time.
-- **Left to try:** Let `hasSilentSource` also count a group for which `mayLackMovedKeys` holds, or without `HasAllVoters`. Comparing positions in the search would be too late, since the group has been re-formed by then.
-- **Test:** `meta_recovery_continues_from_replaced_stores_that_return_first.py` in testing/knownbugs, an expected failure.
-- **Cost:** None, since nothing changed.
+- **Fix:** `hasSilentSource` also counts a group whose last voters have not all answered.
+- **Rejected:** Comparing positions in the search, which is too late, since the group has been re-formed by then.
+- **Test:** `TestSourceWithASilentVoterMayHaveMovedKeys`, which fails without the fix. The history above kept all rows in one run at each version with the fix, and in four with an earlier form of it.
+  One in which all three stores of the first half were replaced, in two steps, kept 901 rows without the fix, and all with it.
+- **Cost:** A silent group needs a second confirmation also if only one replica of a group on other stores is silent.
