@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -68,10 +69,14 @@ func (l *leader) beginRecovery(ctx context.Context, request *metapb.BeginRecover
 	}
 	topology, confirmed := l.machine.GetView().Topology, make([]*metapb.GroupLoss, len(request.Losses))
 	var inspections sync.WaitGroup
+	var hasSilentSurvivor atomic.Bool
 	for index, loss := range request.Losses {
 		if group := topology.GetGroup(loss.Survivor.GetGroupId()); group != nil {
 			inspections.Go(func() {
 				found := l.findSurvivors(ctx, group.Id, slices.Concat(group.StoreIds, group.TargetStoreIds))
+				if !loss.IsAbandoned && len(found.Replicas) == 0 && !found.IsComplete {
+					hasSilentSurvivor.Store(true)
+				}
 				if loss.IsAbandoned && len(found.Replicas) == 0 || !loss.IsAbandoned && found.Position != (directory{l.server}).GetRequiredPosition(group.Id) {
 					confirmed[index] = loss
 				}
@@ -84,6 +89,10 @@ func (l *leader) beginRecovery(ctx context.Context, request *metapb.BeginRecover
 		}
 	}
 	inspections.Wait()
+	// A store that has just restarted can answer the report before meta has dialed it again.
+	if hasSilentSurvivor.Load() {
+		return nil, metapb.ErrRetry
+	}
 	confirmed = slices.DeleteFunc(confirmed, func(loss *metapb.GroupLoss) bool { return loss == nil })
 	if err := l.propose(ctx, metapb.MethodBeginRecovery, &metapb.BeginRecoveryCommand{Losses: confirmed, KeptTables: request.KeptTables}, nil); err != nil {
 		return nil, err

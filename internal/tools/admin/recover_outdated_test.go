@@ -129,6 +129,20 @@ func TestRecoveryNeedsAConfirmationForASingleReplicaAfterLostMoves(t *testing.T)
 	assert.Equal(t, rowCount, f.queryInteger("SELECT count(note) FROM items"))
 }
 
+func TestConfirmationNeedsTheReportedSurvivor(t *testing.T) {
+	f := newMetaLossFixture(t, 3, "--disable-balancer")
+	survivor, lost := f.cluster.Stores[0], f.cluster.Stores[1:]
+	survivor.Kill()
+	f.executeWithRetries("UPDATE items SET note = note")
+	for _, store := range lost {
+		store.Kill()
+	}
+	f.start(survivor)
+	plan := f.waitForPlan(func(plan *admin.RecoveryPlan) bool { return len(plan.Groups) > 0 && len(plan.UnreachableGroupIDs) == 0 })
+	survivor.Kill()
+	require.Error(t, f.BeginRecovery(t.Context(), plan))
+}
+
 func TestRecoveryWaitsForTheSuccessorsOfTwoReplacedReplicas(t *testing.T) {
 	for name, restartsSources := range map[string]bool{"sources restart": true, "sources are silent": false} {
 		t.Run(name, func(t *testing.T) {
