@@ -18,6 +18,8 @@ const (
 	migratedAmountCount = 256
 	// uniqueAmountCondition selects so few rows that about half of the builds of a unique index on them succeed.
 	uniqueAmountCondition = "amount::bigint < 24"
+	// indexedAmount has no cast to a type that amount gets. A change of type would remove that from the index, which the query would then not match.
+	indexedAmount = "amount::numeric(18)::bigint"
 )
 
 var (
@@ -53,7 +55,7 @@ func (c *client) changeAmount(ctx context.Context, event *history.Event) error {
 
 // compareMirror reads chaos_migrated through its primary index, or through its partial index on an expression.
 func (c *client) compareMirror(ctx context.Context, event *history.Event) error {
-	event.Detail = drawElement(c.random, "true", "amount::bigint % 2 = 0 AND amount::bigint % 7 IN (0, 1, 2, 3, 4, 5, 6)")
+	event.Detail = drawElement(c.random, "true", indexedAmount+" % 2 = 0 AND "+indexedAmount+" % 7 IN (0, 1, 2, 3, 4, 5, 6)")
 	_, err := c.query(ctx, func(values row) {
 		event.AddViolation(history.Snapshot, fmt.Sprintf("row %d has amount %d in only one of chaos_migrated and chaos_mirror", values.getNumber("id"), values.getNumber("amount")))
 	}, fmt.Sprintf(`SELECT id, amount FROM (

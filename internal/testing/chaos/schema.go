@@ -30,7 +30,7 @@ tag bigint NOT NULL, payload text NOT NULL)`, keySpace},
 	{"chaos_receipts", "CREATE TABLE chaos_receipts (id bigserial PRIMARY KEY)", keySpace},
 	{"chaos_mirror", "CREATE TABLE chaos_mirror (id bigint PRIMARY KEY, amount bigint NOT NULL)", keySpace},
 	{"chaos_migrated", "CREATE TABLE chaos_migrated (id bigint PRIMARY KEY, amount integer NOT NULL)", keySpace},
-	{"", "CREATE INDEX chaos_even_amounts ON chaos_migrated ((amount::bigint % 7)) INCLUDE (amount) WHERE amount::bigint % 2 = 0", 8},
+	{"", "CREATE INDEX chaos_even_amounts ON chaos_migrated ((" + indexedAmount + " % 7)) INCLUDE (amount) WHERE " + indexedAmount + " % 2 = 0", 8},
 	// It starts in one range, which is long enough for a scan to need several steps.
 	{"chaos_feeds", "CREATE TABLE chaos_feeds (feed_id bigint, position bigint, PRIMARY KEY (feed_id, position))", keySpace},
 }

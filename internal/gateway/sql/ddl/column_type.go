@@ -128,11 +128,10 @@ func (s *statement) redefineExpressions(table, next *catalog.Table, changes []ty
 		if !isChanged(check.Expression.ListColumns()) {
 			continue
 		}
-		node, err := planner.ParseForTypeChange(s.evaluation, check.Expression, table, next)
-		if err != nil {
+		err := planner.RedefineForTypeChange(s.evaluation, check.Expression, table, next, false, func(node *pg.Node) (err error) {
+			next.Checks[i].Expression, err = s.newRedefiner(check.Expression).DefineCheck(node, next)
 			return err
-		}
-		next.Checks[i].Expression, err = s.newRedefiner(check.Expression).DefineCheck(node, next)
+		})
 		if err != nil {
 			return err
 		}

@@ -82,19 +82,18 @@ func hasIndexExpressionOn(index *catalog.Index, position int) bool {
 func (s *statement) redefineIndexExpressions(table, next *catalog.Table, index *catalog.Index) error {
 	var totals expr.StoredTotals
 	return index.EditExpressions(func(expression *catalog.IndexExpression, isPredicate bool) error {
-		node, err := planner.ParseForTypeChange(s.evaluation, expression.Definition, table, next)
-		if err != nil {
-			return err
-		}
-		redefined, err := s.newRedefiner(expression.Definition).DefineIndexExpression(node, next, isPredicate, &totals)
-		if err != nil {
-			return err
-		}
-		if expression.RefusesHostZone {
-			next.RefuseHostZone(redefined)
-		}
-		*expression = *redefined
-		return nil
+		return planner.RedefineForTypeChange(s.evaluation, expression.Definition, table, next, true, func(node *pg.Node) error {
+			newTotals := totals
+			redefined, err := s.newRedefiner(expression.Definition).DefineIndexExpression(node, next, isPredicate, &newTotals)
+			if err != nil {
+				return err
+			}
+			if expression.RefusesHostZone {
+				next.RefuseHostZone(redefined)
+			}
+			*expression, totals = *redefined, newTotals
+			return nil
+		})
 	})
 }
 

@@ -86,3 +86,23 @@ func TestTypeChangesKeepAWrittenCast(t *testing.T) {
 	client.Expect("INSERT INTO payments VALUES ('2')", "INSERT 0 1")
 	client.Expect("INSERT INTO payments VALUES ('8')", "ERROR 23505")
 }
+
+// PostgreSQL refuses each change to text or json.
+func TestTypeChangeKeepsTheCastsThatItNeeds(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	client.MustRun("CREATE TABLE payments (amount int CHECK (amount::int % 7 <> 1), details jsonb); CREATE UNIQUE INDEX ON payments ((details::jsonb -> 'id'))")
+	client.MustRun("ALTER TABLE payments ALTER amount TYPE numeric(3, 0)")
+	client.MustRun("ALTER TABLE payments ALTER amount TYPE text, ALTER details TYPE json")
+	client.Expect(`INSERT INTO payments VALUES ('7000', '{"id": 1}')`, "INSERT 0 1")
+	client.Expect(`INSERT INTO payments VALUES ('7001', '{"id": 2}')`, "ERROR 23514")
+	client.Expect(`INSERT INTO payments VALUES ('7002', '{"id": 1.0}')`, "ERROR 23505")
+}
+
+func TestQueryWithCastMatchesIndexAfterChangeBetweenTextTypes(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	client.MustRun("CREATE TABLE tasks (id int, state text); CREATE UNIQUE INDEX ON tasks (id) WHERE state::text = 'open'")
+	client.MustRun("ALTER TABLE tasks ALTER state TYPE varchar(9)")
+	client.Expect("INSERT INTO tasks VALUES (1, 'open'), (1, 'open') ON CONFLICT (id) WHERE state::text = 'open' DO NOTHING", "INSERT 0 1")
+}

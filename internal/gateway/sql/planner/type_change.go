@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
@@ -16,14 +17,43 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
 
-// ParseForTypeChange parses an expression of table for next, in which columns have other types. A definition stores no type for a
-// quoted literal, so next may read one differently. Time literals are written as the session prints their values, so that the new type
-// reads them as a cast converts the rows. A literal whose meaning would still change keeps its type, or fails the statement.
-func ParseForTypeChange(ctx *expr.Context, definition catalog.Definition, table, next *catalog.Table) (*pg.Node, error) {
+// RedefineForTypeChange passes an expression of table to define, in its form for next, in which columns have other types.
+// If define refuses it without its redundant casts, as PostgreSQL would, it gets the expression again with them.
+func RedefineForTypeChange(ctx *expr.Context, definition catalog.Definition, table, next *catalog.Table, isIndex bool, define func(*pg.Node) error) error {
 	root, err := parser.ParseExpression(table.ExpandExpression(definition))
 	if err != nil {
-		return nil, err
+		return err
 	}
+	simplified, removed := proto.CloneOf(root), []redundantCast(nil)
+	for _, cast := range listRedundantCasts(simplified, table) {
+		if !isIndex || !cast.isKeptInIndex(next) {
+			cast.node.Node, removed = cast.syntax.Arg.Node, append(removed, cast)
+		}
+	}
+	if len(removed) > 0 && convertForTypeChange(ctx, simplified, table, next) == nil {
+		for _, cast := range removed {
+			cast.restore(next)
+		}
+		if define(simplified) == nil {
+			return nil
+		}
+	}
+	// The modifier may be that of an earlier change, and would round or truncate the new values.
+	for _, cast := range listRedundantCasts(root, table) {
+		if findFullType(cast.syntax.Arg, next).Base() != cast.operandType.Base() {
+			cast.syntax.TypeName.Typmods = nil
+		}
+	}
+	if err := convertForTypeChange(ctx, root, table, next); err != nil {
+		return err
+	}
+	return define(root)
+}
+
+// convertForTypeChange rewrites root, an expression of table, for next. A definition stores no type for a
+// quoted literal, so next may read one differently. Time literals are written as the session prints their values, so that the new type
+// reads them as a cast converts the rows. A literal whose meaning would still change keeps its type, or fails the statement.
+func convertForTypeChange(ctx *expr.Context, root *pg.Node, table, next *catalog.Table) error {
 	previous, err := findTypes(root, table)
 	if err == nil {
 		err = previous.assignedTypes.resolveTimes(ctx, func(literal types.Datum, target types.Type) bool {
@@ -41,7 +71,7 @@ func ParseForTypeChange(ctx *expr.Context, definition catalog.Definition, table,
 			hasChanged, err = change.keepLiteralTypes(root)
 		}
 	}
-	return root, err
+	return err
 }
 
 // keepLiteralTypes casts each quoted literal whose meaning would change to its old type.

@@ -330,7 +330,33 @@ INSERT INTO literals VALUES (10, 9)
 INSERT INTO literals VALUES (9, 10)
 DROP TABLE literals
 
+-- A cast of a value to its own type is not kept.
+CREATE TABLE literals (value int CHECK (value::int > 0) CHECK ((value + 1)::int <> 3)); ALTER TABLE literals ALTER value TYPE bigint
+INSERT INTO literals VALUES (5000000000)
+INSERT INTO literals VALUES (0)
+ALTER TABLE literals ALTER value TYPE numeric
+INSERT INTO literals VALUES (0.1), (2.1)
+INSERT INTO literals VALUES (2)
+DROP TABLE literals
+CREATE TABLE literals (value numeric(8, 2) CHECK (value::numeric(8, 2) > 0)); ALTER TABLE literals ALTER value TYPE numeric(12, 2)
+INSERT INTO literals VALUES (5000000000)
+DROP TABLE literals
+CREATE TABLE literals (value date CHECK (value::date <= '2020-01-02')); ALTER TABLE literals ALTER value TYPE timestamp
+INSERT INTO literals VALUES ('2020-01-02 12:00')
+DROP TABLE literals
+CREATE TABLE literals (low text, high text, CHECK (low::text < high::text)); ALTER TABLE literals ALTER low TYPE int USING low::int, ALTER high TYPE int USING high::int
+INSERT INTO literals VALUES (10, 9)
+INSERT INTO literals VALUES (9, 10)
+DROP TABLE literals
+CREATE TABLE literals (value int); CREATE UNIQUE INDEX ON literals ((-value::int)) WHERE value::int > 0; ALTER TABLE literals ALTER value TYPE numeric
+INSERT INTO literals VALUES (5000000000), (2), (2.1), (0.1)
+INSERT INTO literals VALUES (0.1)
+DROP TABLE literals
+
 -- A written cast that changes values is kept.
+CREATE TABLE literals (value numeric(8, 2) CHECK (value::numeric % 2 <> 1)); ALTER TABLE literals ALTER value TYPE double precision
+INSERT INTO literals VALUES (3)
+DROP TABLE literals
 CREATE TABLE literals (value numeric CHECK (value::numeric(5, 0) <> 2)); ALTER TABLE literals ALTER value TYPE real
 INSERT INTO literals VALUES (2.1)
 DROP TABLE literals
