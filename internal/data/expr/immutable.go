@@ -29,18 +29,22 @@ func IsImmutable(root Expr) bool {
 	})
 }
 
-// HasStableCastInPostgres reports whether root has a cast that PostgreSQL refuses in an index, although IsImmutable accepts it.
+// IsStableCastInPostgres reports whether PostgreSQL refuses a cast in an index, although IsImmutable accepts it.
 // Its text formats of arrays, and its input of intervals, count as stable.
+func IsStableCastInPostgres(source, target types.Type) bool {
+	return source.IsArray != target.IsArray || source.Element().IsText() && target.Kind == types.KindInterval
+}
+
+// HasStableCastInPostgres reports whether root has such a cast of anything but a constant.
 func HasStableCastInPostgres(root Expr) bool {
 	return containsNode(root, func(node Expr) bool {
 		call, isCall := node.(*Call)
 		if !isCall || call.function.syntax != castSyntax {
 			return false
 		}
-		source, target := call.Arguments[0].Type(), call.Type()
 		// A literal such as interval '1' day is a cast only in Ordex.
 		_, isLiteral := call.Arguments[0].(*Constant)
-		return source.IsArray != target.IsArray || source.Element().IsText() && target.Kind == types.KindInterval && !isLiteral
+		return !isLiteral && IsStableCastInPostgres(call.Arguments[0].Type(), call.Type())
 	})
 }
 

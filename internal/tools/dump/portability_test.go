@@ -25,6 +25,9 @@ func TestDumpNamesExactlyTheIndexesThatPostgresRefuses(t *testing.T) {
 		"((code::interval))", "((tags::interval[]))", "(id) WHERE tags::text <> ''", "(((document->>'delay')::interval))",
 		"((id::text))", "((tags::int[]))", "((numbers::text[]))", "((name::int))", "((document::text))",
 		"(id) WHERE duration > interval '1' day", "(id) WHERE duration > '1 day'", "(id) WHERE tags <> '{a}'", "(id) WHERE name = ANY ('{a,b}')",
+		"(id) WHERE duration > '1 day'::text::interval", "(id) WHERE tags <> '{a}'::text::text[]", "(id) WHERE name <> '{a}'::text[]::text",
+		"(id) WHERE duration > ('1' || ' day')::interval", "((duration + '1 day'::varchar::interval))", "(id) WHERE name <> ARRAY['a']::text",
+		"(id) WHERE duration > '1 day'::interval", "(id) WHERE tags <> '{a}'::varchar[]::text[]", "(id) WHERE tags <> ARRAY['a']::text[]", "(id) WHERE tags <> NULL::text[]",
 	}
 	for index, definition := range definitions {
 		client.MustRun(fmt.Sprintf("CREATE INDEX index_%02d ON items %s", index, definition))

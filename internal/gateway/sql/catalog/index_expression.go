@@ -86,8 +86,8 @@ func (i *Index) MayHaveWrongEntries() bool {
 	return i.MayUseHostZone() || i.IsLegacy() && i.hasComputation(expr.MayDifferFromLegacyResult)
 }
 
-// IsRefusedByPostgres reports whether PostgreSQL takes an expression of i as not immutable.
-func (i *Index) IsRefusedByPostgres() bool { return i.hasComputation(expr.HasStableCastInPostgres) }
+// HasStableCastInPostgres is expr.HasStableCastInPostgres for the expressions of i.
+func (i *Index) HasStableCastInPostgres() bool { return i.hasComputation(expr.HasStableCastInPostgres) }
 
 func (i *Index) hasComputation(isMatch func(expr.Expr) bool) bool {
 	computation := i.Layout.Computation

@@ -10,6 +10,7 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
+	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 )
 
 // obsoleteDumpQuery is the first query of `ordex dump` of release 0.1, which sends no version, and knows only tables and indexes.
@@ -67,7 +68,7 @@ func (p *portal) listUnportableIndexes([]types.Datum) (rows [][]string, err erro
 	}
 	for _, table := range schema.ListTables() {
 		for _, index := range table.Indexes {
-			if index.State == catalog.IndexPublic && index.IsRefusedByPostgres() {
+			if index.State == catalog.IndexPublic && planner.IsIndexRefusedByPostgres(table, index) {
 				rows = append(rows, []string{catalog.FormatQualifiedName(table.Schema, index.Name), "it casts an array to or from text, or text to an interval"})
 			}
 		}
