@@ -6,4 +6,4 @@
 - **Cause:** The triggers' `search_path` lacked `pg_temp`, which then comes first. `restore_sequences` read any relation that `originals` named.
 - **Fix:** `pg_temp` comes last, and `restore_sequences` skips a row whose state is outside its own schema.
 - **Test:** `TestFenceReadsNoViewOfOtherRole`, seen to fail without either part.
-- **Cost:** None. A member of `pg_write_all_data` can still change the options and values that are restored.
+- **Cost:** None. Such a member [can no longer write](other-role-changes-record-of-fence.md) `originals` either.

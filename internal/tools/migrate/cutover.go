@@ -73,6 +73,11 @@ func Cutover(ctx context.Context, options Options, quietPeriod time.Duration, fa
 		if err := cmp.Or(s.loadMigration(ctx, ""), s.disableEventTriggers(ctx)); err != nil {
 			return err
 		}
+		if !s.state.isAfterCutover() {
+			if err := s.checkFenceOwners(ctx); err != nil {
+				return err
+			}
+		}
 		for mayHaveFence = true; !s.state.isAfterCutover(); {
 			if err := s.finishMigration(ctx, quietPeriod, failbackDSN); err != nil && !errors.Is(err, errStateChanged) {
 				return err
@@ -91,7 +96,7 @@ func Cutover(ctx context.Context, options Options, quietPeriod time.Duration, fa
 		}
 		s.reportProgress("Ordex has all writes and sequences: the application can use it now")
 		s.reportProgress("The source refuses writes until 'ordex migrate failback', or %s", dropStatement)
-		if isDetached, err := s.hasDetachedTriggers(ctx); err != nil {
+		if isDetached, err := s.hasDropTriggersProcedure(ctx); err != nil {
 			return err
 		} else if isDetached {
 			s.reportProgress("That statement leaves inactive triggers, which CALL %s.drop_triggers() then removes", s.getTriggerSchemaName())

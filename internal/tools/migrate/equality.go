@@ -19,8 +19,7 @@ const (
 		) SELECT format_type(oid, NULL) FROM types JOIN pg_type USING (oid) WHERE typtype = 'b' AND typcategory <> 'A'`
 
 	// createEquality takes a schema, a type and a number.
-	createEquality = `CREATE SCHEMA IF NOT EXISTS %[1]s;
-		CREATE FUNCTION %[1]s.is_equal(a %[2]s, b %[2]s) RETURNS boolean IMMUTABLE STRICT RETURN a::text = b::text;
+	createEquality = `CREATE FUNCTION %[1]s.is_equal(a %[2]s, b %[2]s) RETURNS boolean IMMUTABLE STRICT RETURN a::text = b::text;
 		CREATE FUNCTION %[1]s.get_hash(a %[2]s) RETURNS int IMMUTABLE STRICT RETURN hashtext(a::text);
 		CREATE OPERATOR %[1]s.= (FUNCTION = %[1]s.is_equal, LEFTARG = %[2]s, RIGHTARG = %[2]s, HASHES);
 		CREATE OPERATOR CLASS %[1]s.equality_%[3]d DEFAULT FOR TYPE %[2]s USING hash AS OPERATOR 1 %[1]s.=, FUNCTION 1 %[1]s.get_hash(%[2]s)`
@@ -38,7 +37,10 @@ func (s *session) createEqualities(ctx context.Context) error {
 	typeNames, err := queryValues[string](ctx, s.source, comparedTypesQuery, tableNames)
 	for index := 0; index < len(typeNames) && err == nil; index++ {
 		err = executeDefinition(ctx, s.source, "SELECT DISTINCT NULL::"+typeNames[index])
-		if hasCode(err, pgerrcode.UndefinedFunction) {
+		if !hasCode(err, pgerrcode.UndefinedFunction) {
+			continue
+		}
+		if err = s.createMissingSchema(ctx, s.getFailbackName()); err == nil {
 			err = executeStatement(ctx, s.source, fmt.Sprintf(createEquality, s.getFailbackName(), typeNames[index], index))
 		}
 	}

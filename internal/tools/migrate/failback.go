@@ -96,7 +96,7 @@ func (s *session) createFailback(ctx context.Context, dsn string) error {
 		err = executeStatement(ctx, s.source, fmt.Sprintf("CREATE SUBSCRIPTION %s CONNECTION %s PUBLICATION %s WITH (copy_data = false, enabled = false)",
 			name, sqlclient.QuoteText(dsn), name))
 	}
-	if hasCode(err, pgerrcode.DuplicateObject, pgerrcode.DuplicateFunction, pgerrcode.UniqueViolation) {
+	if hasCode(err, pgerrcode.DuplicateObject, pgerrcode.DuplicateFunction, pgerrcode.DuplicateSchema, pgerrcode.UniqueViolation) {
 		// The source has only now finished the statement of a killed cutover.
 		return errStateChanged
 	}
@@ -141,7 +141,7 @@ func (s *session) dropFailback(ctx context.Context) error {
 		return err
 	}
 	name := s.getFailbackName()
-	hasSchema, err := queryValue[bool](ctx, s.source, "SELECT to_regnamespace($1) IS NOT NULL", name)
+	hasSchema, err := s.hasSchema(ctx, name)
 	if hasSchema {
 		err = executeStatement(ctx, s.source, "DROP SCHEMA IF EXISTS "+name+" CASCADE")
 	}
@@ -214,8 +214,8 @@ func Failback(ctx context.Context, options Options, quietPeriod time.Duration) e
 			return err
 		}
 		hasFailback, subscriptionError := s.hasFailback(ctx)
-		hasFence, fenceError := s.hasFence(ctx)
-		hasDetachedTriggers, triggerError := s.hasDetachedTriggers(ctx)
+		hasFence, fenceError := s.hasSchema(ctx, s.getFenceName())
+		hasDetachedTriggers, triggerError := s.hasSchema(ctx, s.getTriggerSchemaName())
 		if err := cmp.Or(subscriptionError, fenceError, triggerError); err != nil {
 			return err
 		}

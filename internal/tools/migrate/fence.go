@@ -11,14 +11,18 @@ import (
 	"github.com/jackc/pgerrcode"
 )
 
-// dropStatementQuery takes the name of the fence, and gives the statement that drops it and restores the sequences.
+// dropStatementQuery takes the name of the fence, and an expression for its owner. It gives the statement that drops the fence and restores
+// the sequences, which never calls the procedure of a less privileged role.
 const dropStatementQuery = `SELECT coalesce((SELECT 'CALL %[1]s_sequences.drop_fence()' FROM pg_proc JOIN pg_namespace n ON n.oid = pronamespace
-	WHERE nspname = '%[1]s_sequences' AND proname = 'drop_fence'), 'DROP SCHEMA %[1]s CASCADE')`
+	WHERE nspname = '%[1]s_sequences' AND proname = 'drop_fence' AND pg_has_role(proowner, %[2]s, 'MEMBER')), 'DROP SCHEMA %[1]s CASCADE')`
 
-// createFenceFunction takes the names of the fence and of the failback, whose subscription may write.
-const createFenceFunction = `CREATE SCHEMA %[1]s;
-	CREATE FUNCTION %[1]s.refuse_write() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$ BEGIN
-		IF current_setting('ordex.allow_writes', true) = 'on' OR EXISTS (SELECT FROM pg_stat_subscription WHERE pid = pg_backend_pid() AND subname = '%[2]s')
+// triggerOwnerQuery gives the owner of the running trigger's function.
+const triggerOwnerQuery = `(SELECT proowner FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid = TG_RELID AND tgname = TG_NAME)`
+
+// createFenceFunction takes the name of the fence, triggerOwnerQuery, and the name of the failback, whose subscription may write.
+// It tests only the names of the schemas, so that no change of their owner admits writes.
+const createFenceFunction = `CREATE FUNCTION %[1]s.refuse_write() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$ BEGIN
+		IF current_setting('ordex.allow_writes', true) = 'on' OR EXISTS (SELECT FROM pg_stat_subscription WHERE pid = pg_backend_pid() AND subname = '%[3]s')
 			OR coalesce(to_regnamespace('%[1]s'), to_regnamespace('%[1]s_sequences')) IS NULL THEN
 			RETURN NULL;
 		END IF;
@@ -41,12 +45,12 @@ const (
 			EXECUTE statement;
 			SET LOCAL search_path = pg_catalog, pg_temp;
 			IF coalesce(to_regnamespace('%[1]s'), to_regnamespace('%[1]s_sequences')) IS NOT NULL THEN
-				RAISE object_in_use USING MESSAGE = format('the triggers are active; first run %%s', (` + dropStatementQuery + `));
+				RAISE object_in_use USING MESSAGE = 'the triggers are active; first run the statement that "ordex migrate cutover" printed';
 			END IF;
 		END LOOP;
 	END $$`
 	// detachFenceFunction takes the name of a large fence. Its drop then locks no table, and leaves triggers that admit all writes.
-	detachFenceFunction = `CREATE SCHEMA %[1]s_triggers; ALTER FUNCTION %[1]s.refuse_write SET SCHEMA %[1]s_triggers;
+	detachFenceFunction = `ALTER FUNCTION %[1]s.refuse_write SET SCHEMA %[1]s_triggers;
 		CREATE PROCEDURE %[1]s_triggers.drop_triggers() LANGUAGE plpgsql AS ` + dropTriggersBlock
 )
 
@@ -71,20 +75,32 @@ func (s *session) getFenceName() string {
 
 func (s *session) getTriggerSchemaName() string { return s.getFenceName() + "_triggers" }
 
-func (s *session) hasDetachedTriggers(ctx context.Context) (bool, error) {
-	return queryValue[bool](ctx, s.source, "SELECT to_regnamespace($1) IS NOT NULL", s.getTriggerSchemaName())
+// hasDropTriggersProcedure reports whether the user may be told to call that of detachFenceFunction.
+func (s *session) hasDropTriggersProcedure(ctx context.Context) (bool, error) {
+	exists, err := s.hasTrustedSchema(ctx, s.getTriggerSchemaName())
+	if errors.Is(err, errUntrustedSchema) {
+		return false, nil
+	}
+	return exists, err
 }
 
 // dropDetachedTriggers calls no procedure, which a less privileged role could own.
 func (s *session) dropDetachedTriggers(ctx context.Context) error {
-	if exists, err := s.hasDetachedTriggers(ctx); !exists {
+	if exists, err := s.hasSchema(ctx, s.getTriggerSchemaName()); !exists {
 		return err
 	}
 	return executeStatement(ctx, s.source, fmt.Sprintf("DO "+dropTriggersBlock, s.getFenceName()))
 }
 
 func (s *session) hasFence(ctx context.Context) (bool, error) {
-	return queryValue[bool](ctx, s.source, "SELECT to_regnamespace($1) IS NOT NULL", s.getFenceName())
+	return s.hasTrustedSchema(ctx, s.getFenceName())
+}
+
+// checkFenceOwners precedes the cutover, which could not be undone when fenceSequences finds its schema taken.
+func (s *session) checkFenceOwners(ctx context.Context) error {
+	_, tableError := s.hasFence(ctx)
+	_, sequenceError := s.hasSequenceFence(ctx)
+	return cmp.Or(tableError, sequenceError)
 }
 
 // createFence waits for the open writers, so every write that the source ever acknowledges precedes its return.
@@ -93,7 +109,7 @@ func (s *session) createFence(ctx context.Context) error {
 		return err
 	}
 	if err := s.dropDetachedTriggers(ctx); hasCode(err, pgerrcode.ObjectInUse) {
-		return errStateChanged
+		return cmp.Or(s.checkFenceOwners(ctx), errStateChanged)
 	} else if err != nil {
 		return err
 	}
@@ -108,9 +124,10 @@ func (s *session) createFence(ctx context.Context) error {
 	if isLarge, err := queryValue[bool](ctx, s.source, isLargeFenceQuery, len(statements)); err != nil {
 		return err
 	} else if isLarge {
-		statements = append(statements, fmt.Sprintf(detachFenceFunction, s.getFenceName()))
+		statements = append(statements, formatCreateSchema(s.getTriggerSchemaName())+fmt.Sprintf(detachFenceFunction, s.getFenceName()))
 	}
-	err = executeStatement(ctx, s.source, fmt.Sprintf(createFenceFunction, s.getFenceName(), s.getFailbackName())+strings.Join(statements, ";"))
+	createFunction := fmt.Sprintf(createFenceFunction, s.getFenceName(), triggerOwnerQuery, s.getFailbackName())
+	err = executeStatement(ctx, s.source, formatCreateSchema(s.getFenceName())+createFunction+strings.Join(statements, ";"))
 	if hasCode(err, pgerrcode.DuplicateSchema, pgerrcode.UniqueViolation) {
 		// The source has only now finished the statements of a killed cutover.
 		return errStateChanged
@@ -119,7 +136,7 @@ func (s *session) createFence(ctx context.Context) error {
 }
 
 func (s *session) queryDropStatement(ctx context.Context) (string, error) {
-	return queryValue[string](ctx, s.source, fmt.Sprintf(dropStatementQuery, s.getFenceName()))
+	return queryValue[string](ctx, s.source, fmt.Sprintf(dropStatementQuery, s.getFenceName(), "current_user"))
 }
 
 func (s *session) dropFence(ctx context.Context) error {
@@ -131,7 +148,11 @@ func (s *session) dropFence(ctx context.Context) error {
 		return err
 	}
 	if err := s.dropDetachedTriggers(ctx); err != nil {
-		s.reportProgress("The source accepts writes, but keeps inactive triggers until CALL %s.drop_triggers(): %s", s.getTriggerSchemaName(), getMessage(err))
+		if exists, _ := s.hasDropTriggersProcedure(ctx); exists {
+			s.reportProgress("The source accepts writes, but keeps inactive triggers until CALL %s.drop_triggers(): %s", s.getTriggerSchemaName(), getMessage(err))
+		} else {
+			s.reportProgress("The source accepts writes, but keeps the schema %s: %s", s.getTriggerSchemaName(), getMessage(err))
+		}
 	}
 	return nil
 }

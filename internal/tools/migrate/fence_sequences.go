@@ -16,11 +16,15 @@ import (
 const (
 	// createSequenceFence takes its name. A row of originals has NULL for each option that the fence has not changed.
 	// The subscribers of a publication of all tables would stop at a logged change of originals, so each state to restore is in a sequence, state_id.
-	createSequenceFence = `CREATE SCHEMA %[1]s;
-		CREATE UNLOGGED TABLE %[1]s.originals (id regclass PRIMARY KEY, state_id regclass, increment bigint, min bigint, max bigint, start bigint, fenced_start bigint);
+	// No privilege binds a member of pg_write_all_data, so a trigger skips its writes. Row security would stop its pg_dump.
+	createSequenceFence = `CREATE UNLOGGED TABLE %[1]s.originals (id regclass PRIMARY KEY, state_id regclass, increment bigint, min bigint, max bigint, start bigint, fenced_start bigint);
+		CREATE FUNCTION %[1]s.skip_foreign_write() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$ BEGIN
+			RETURN CASE WHEN pg_has_role((SELECT relowner FROM pg_class WHERE oid = TG_RELID), 'USAGE') THEN coalesce(NEW, OLD) END;
+		END $$;
+		CREATE TRIGGER skip_foreign_write BEFORE INSERT OR UPDATE OR DELETE ON %[1]s.originals FOR EACH ROW EXECUTE FUNCTION %[1]s.skip_foreign_write();
+		ALTER TABLE %[1]s.originals ENABLE ALWAYS TRIGGER skip_foreign_write;
 		CREATE PROCEDURE %[1]s.restore_sequences() LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$ DECLARE original record; state bigint; later_start bigint; BEGIN
 			PERFORM set_config('ordex.allow_writes', 'on', true);
-			-- A member of pg_write_all_data can set state_id to a view, whose functions would run as the caller.
 			FOR original IN SELECT * FROM %[1]s.originals JOIN pg_sequence ON seqrelid = id
 				WHERE EXISTS (SELECT FROM pg_class WHERE oid = state_id AND relnamespace = '%[1]s'::regnamespace) LOOP
 				-- This gives the sequence a new file, so that a rollback also undoes setval.
@@ -147,14 +151,8 @@ func getExtremeIncrement(isPositive bool) int64 {
 
 func (s *session) getSequenceFenceName() string { return s.getFenceName() + "_sequences" }
 
-// hasSequenceFence fails for the fence of a less privileged role, whose code would run with the privileges of this one.
 func (s *session) hasSequenceFence(ctx context.Context) (bool, error) {
-	foreignOwners, err := queryValues[string](ctx, s.source, `SELECT CASE WHEN pg_has_role(nspowner, current_user, 'MEMBER') THEN '' ELSE nspowner::regrole::text END
-		FROM pg_namespace WHERE nspname = $1`, s.getSequenceFenceName())
-	if len(foreignOwners) > 0 && foreignOwners[0] != "" {
-		return false, fmt.Errorf("the source's schema %s belongs to role %s; pass that role in --source, as in the cutover", s.getSequenceFenceName(), foreignOwners[0])
-	}
-	return len(foreignOwners) > 0, err
+	return s.hasTrustedSchema(ctx, s.getSequenceFenceName())
 }
 
 // lockHolderCountQuery gives the number of processes for each of which the lock table has max_locks_per_transaction entries.
@@ -193,7 +191,8 @@ func (s *session) fenceSequences(ctx context.Context) error {
 	if isSuperuser {
 		setRole, createRestoration = useBootstrapRole, createRestoringTriggers
 	}
-	statements := setRole + fmt.Sprintf(createSequenceFence+createRestoration, fenceName, s.getFenceName())
+	statements := setRole + formatCreateSchema(fenceName) + fmt.Sprintf(createSequenceFence+createRestoration, fenceName, s.getFenceName()) + ";" +
+		fmt.Sprintf(revokeDefaultGrants, "TRIGGER, TRUNCATE, REFERENCES ON "+fenceName+".originals")
 	if hasFence {
 		statements = setRole + "ALTER TABLE " + fenceName + ".originals SET UNLOGGED"
 	}

@@ -3,6 +3,7 @@ package migrate
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -39,8 +40,7 @@ const (
 		FROM pg_class, aclexplode(relacl) WHERE oid = $1::text::regclass AND grantee <> relowner`
 	// keepDeletedRowsStatements takes the table deleted_rows, a schema, and its name there.
 	// It was unlogged so far, since the subscribers of a publication of all tables would stop at its rows.
-	keepDeletedRowsStatements = `ALTER TABLE %[1]s SET LOGGED; CREATE SCHEMA IF NOT EXISTS %[2]s;
-		ALTER TABLE %[1]s SET SCHEMA %[2]s; ALTER TABLE %[2]s.deleted_rows RENAME TO %[3]s`
+	keepDeletedRowsStatements = `ALTER TABLE %[1]s SET LOGGED; ALTER TABLE %[1]s SET SCHEMA %[2]s; ALTER TABLE %[2]s.deleted_rows RENAME TO %[3]s`
 )
 
 // repairDifferences is findDifference for a failback, while the target is locked. It first corrects the tables without a key,
@@ -77,7 +77,7 @@ func (s *session) repairTable(ctx context.Context, t *table) (isRepaired bool, e
 		return false, nil
 	}
 	hasFence, err := s.hasFence(ctx)
-	if err != nil {
+	if err != nil && !errors.Is(err, errUntrustedSchema) {
 		return false, err
 	}
 	mayHaveMissedRows := hasFence && slices.ContainsFunc(s.listTables(), func(original *table) bool {
@@ -111,8 +111,11 @@ func (s *session) replaceRows(ctx context.Context, t *table, acceptsAnyDifferenc
 	if t.Members[0].IsLeaf {
 		ownRows = "ONLY " + t.Name // A table that inherits from it is migrated by itself.
 	}
+	if err := s.createMissingSchema(ctx, schemaName); err != nil {
+		return false, err
+	}
 	// As in the subscription, ordinary triggers and the actions of foreign keys are off.
-	err = executeStatement(ctx, s.source, fmt.Sprintf(`SET LOCAL session_replication_role = replica; CREATE SCHEMA IF NOT EXISTS %[1]s; GRANT USAGE ON SCHEMA %[1]s TO %[4]s;
+	err = executeStatement(ctx, s.source, fmt.Sprintf(`SET LOCAL session_replication_role = replica; GRANT USAGE ON SCHEMA %[1]s TO %[4]s;
 		CREATE UNLOGGED TABLE %[2]s (%[3]s); GRANT SELECT ON %[2]s TO %[4]s; CREATE UNLOGGED TABLE %[5]s AS TABLE %[6]s WITH NO DATA; GRANT INSERT ON %[5]s TO %[4]s`,
 		schemaName, stagingName, strings.Join(definitions, ", "), owner, deletedName, t.Name))
 	if err != nil {
@@ -162,6 +165,9 @@ func (s *session) keepDeletedRows(ctx context.Context, t *table, deletedName str
 	}
 	revocations, err := queryValues[string](ctx, s.source, revokeGrantsQuery, deletedName)
 	if err != nil {
+		return err
+	}
+	if err := s.createMissingSchema(ctx, s.getDeletedRowsSchemaName()); err != nil {
 		return err
 	}
 	return executeStatement(ctx, s.source, strings.Join(revocations, "")+fmt.Sprintf(keepDeletedRowsStatements, deletedName, s.getDeletedRowsSchemaName(), name))
