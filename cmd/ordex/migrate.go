@@ -68,7 +68,7 @@ func newMigrateVerifyCommand() *cobra.Command {
 	printsJSON := registerJSONFlag(command.Flags())
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		results, err := migrate.Verify(command.Context(), *options)
-		if err != nil {
+		if err != nil && results == nil {
 			return err
 		}
 		var rowCount, unequalCount int64
@@ -83,7 +83,7 @@ func newMigrateVerifyCommand() *cobra.Command {
 			}
 		}
 		if unequalCount > 0 {
-			err = fmt.Errorf("%d of %d tables differ", unequalCount, len(results))
+			err = errors.Join(fmt.Errorf("%d of %d tables differ", unequalCount, len(results)), err)
 		} else {
 			command.Printf("All %d tables are equal, with %d rows.\n", len(results), rowCount)
 		}

@@ -11,7 +11,7 @@ revokes its privileges. The comparison is by reasoning from PostgreSQL's rules a
 | By OID, for a superuser, `pg_write_all_data`, or a superuser's `SECURITY DEFINER` function | The same | **A value of Ordex** |
 | An admitted writer's default (`TestFenceIsDroppedDespiteLogOfSchemaChanges`) | Beyond the range | **A key of Ordex**, whose row then stops the subscription. An ordinary role's `serial` gets 42501. |
 | An event trigger that names a sequence (`TestEventTriggersOfSourceDoNotStopCutover`) | Works | Each schema change fails |
-| `ALTER SEQUENCE` in both databases (`TestFenceKeepsLaterOptionsOfSequences`) | Kept. A new value or increment ends the fence. | 42P01 under the old name, and exact under the new one |
+| `ALTER SEQUENCE` in both databases (`TestFenceKeepsLaterOptionsOfSequences`) | Kept. A new value or increment ends the fence until `cutover` is repeated. | 42P01 under the old name, and exact under the new one |
 | `TRUNCATE ... RESTART IDENTITY`, rollback, cycling, bounds, a full range | A special case each | No code |
 | A `smallint` sequence, and an event trigger | **Values of Ordex** after about 32,750 calls | As above |
 | A sequence that is created later | **Values of Ordex** | **Values of Ordex** |

@@ -69,11 +69,13 @@ func (s *session) waitForWriters(ctx context.Context, connection *pgx.Conn, tabl
 // and ends the migration. Unless failbackDSN is empty, it subscribes the source to the target at that address.
 func Cutover(ctx context.Context, options Options, quietPeriod time.Duration, failbackDSN string) error {
 	mayHaveFence := false
+	var useError error
 	err := options.runAttempts(ctx, maxAttemptCount, func(s *session) error {
 		if err := cmp.Or(s.loadMigration(ctx, ""), s.disableEventTriggers(ctx)); err != nil {
 			return err
 		}
-		if !s.state.isAfterCutover() {
+		isRepeated := s.state.isAfterCutover()
+		if !isRepeated {
 			if err := s.checkFenceOwners(ctx); err != nil {
 				return err
 			}
@@ -86,6 +88,19 @@ func Cutover(ctx context.Context, options Options, quietPeriod time.Duration, fa
 		mayHaveFence = false
 		if err := s.checkCutoverCurrent(ctx); err != nil {
 			return cmp.Or(s.dropPublication(ctx), s.enableFailback(ctx, false), err)
+		}
+		if isRepeated {
+			// The fence erases the evidence, so the report precedes it.
+			uses, err := s.listSequenceUses(ctx)
+			if err != nil {
+				return err
+			}
+			if description := uses.describe(); description != "" {
+				s.reportProgress("Warning: %s", description)
+			}
+			if uses.certain != nil {
+				useError = fmt.Errorf("the source's sequences are stopped now, but %s", uses.describe())
+			}
 		}
 		if err := s.fenceSequences(ctx); err != nil {
 			return err
@@ -109,7 +124,7 @@ func Cutover(ctx context.Context, options Options, quietPeriod time.Duration, fa
 	if mayHaveFence {
 		return errors.Join(err, options.abortCutover(ctx))
 	}
-	return err
+	return cmp.Or(err, useError)
 }
 
 // disableEventTriggers applies to the session of a superuser, and not to ENABLE ALWAYS. The writes of a trigger that logs

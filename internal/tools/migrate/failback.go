@@ -206,7 +206,7 @@ func (s *session) waitForSubscription(ctx context.Context) error {
 }
 
 // Failback reverses a cutover that has subscribed the source. It waits until the writes of the target have stopped
-// and arrived, sets the source's sequences, compares all rows, and then lets the source accept writes instead of the target.
+// and arrived, compares all rows, sets the source's sequences, and then lets the source accept writes instead of the target.
 func Failback(ctx context.Context, options Options, quietPeriod time.Duration) error {
 	isComplete := false
 	return options.runAttempts(ctx, maxAttemptCount, func(s *session) error {
@@ -247,10 +247,11 @@ func (s *session) finishFailback(ctx context.Context, quietPeriod time.Duration)
 		return err
 	}
 	observe := func() (activity, error) { return s.observeTarget(ctx, sequences.targetNames) }
-	prepare := func(latest activity) error {
-		return s.writeSourceSequences(ctx, sequences.sourceNames, latest.sequences)
+	if err := s.checkSequencesUnused(ctx); err != nil {
+		return err
 	}
-	if _, err := s.waitUntilQuiet(ctx, quietPeriod, observe, prepare); err != nil {
+	// A setval of an unfenced sequence would look like its use, so the values are written last.
+	if _, err := s.waitUntilQuiet(ctx, quietPeriod, observe, func(activity) error { return nil }); err != nil {
 		return err
 	}
 	// A failure or a kill ends this transaction, and so leaves the target writable.
@@ -268,12 +269,15 @@ func (s *session) finishFailback(ctx context.Context, quietPeriod time.Duration)
 			return fmt.Errorf("the source is no copy of Ordex: %s. 'ordex migrate verify' lists the differences. "+
 				"Correct them in the source, after SET ordex.allow_writes = on, and repeat the command. Ordex remains usable", difference)
 		}
+		if err := s.checkSequencesUnused(ctx); err != nil {
+			return err
+		}
 		values, err := readSequences(ctx, s.target, sequences.targetNames)
 		if err != nil {
 			return err
 		}
 		next.phase = phaseReturned
-		return prepare(activity{sequences: values})
+		return s.writeSourceSequences(ctx, sequences.sourceNames, values)
 	})
 }
 

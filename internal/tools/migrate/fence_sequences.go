@@ -1,7 +1,6 @@
 package migrate
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -23,10 +22,10 @@ const (
 		END $$;
 		CREATE TRIGGER skip_foreign_write BEFORE INSERT OR UPDATE OR DELETE ON %[1]s.originals FOR EACH ROW EXECUTE FUNCTION %[1]s.skip_foreign_write();
 		ALTER TABLE %[1]s.originals ENABLE ALWAYS TRIGGER skip_foreign_write;
-		CREATE PROCEDURE %[1]s.restore_sequences() LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$ DECLARE original record; state bigint; later_start bigint; BEGIN
+		CREATE PROCEDURE %[1]s.restore_sequences(only_id regclass DEFAULT NULL) LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$ DECLARE original record; state bigint; later_start bigint; BEGIN
 			PERFORM set_config('ordex.allow_writes', 'on', true);
 			FOR original IN SELECT * FROM %[1]s.originals JOIN pg_sequence ON seqrelid = id
-				WHERE EXISTS (SELECT FROM pg_class WHERE oid = state_id AND relnamespace = '%[1]s'::regnamespace) LOOP
+				WHERE id = coalesce(only_id, id) AND EXISTS (SELECT FROM pg_class WHERE oid = state_id AND relnamespace = '%[1]s'::regnamespace) LOOP
 				-- This gives the sequence a new file, so that a rollback also undoes setval.
 				EXECUTE format('ALTER SEQUENCE %%s CACHE %%s', original.id, original.seqcache);
 				EXECUTE format('SELECT setval($1, last_value, is_called) FROM %%s WHERE last_value BETWEEN $2 AND $3', original.state_id)
@@ -62,9 +61,8 @@ const (
 	// moveFenceFunctionQuery takes the names of both fences. Its statement moves the function of the tables' triggers, so that a drop of
 	// their schema admits no writes with the fence's values. It gives none after detachFenceFunction.
 	moveFenceFunctionQuery = `SELECT format('ALTER FUNCTION %s SET SCHEMA %s', oid::regprocedure, $1::text) FROM pg_proc WHERE pronamespace = to_regnamespace($2)`
-	// unfencedSequencesQuery takes the names of sequences, and gives the indexes of those that the role owns, apart from the OIDs in $2.
-	unfencedSequencesQuery = `SELECT index - 1 FROM unnest($1::text[]) WITH ORDINALITY sequences (name, index) JOIN pg_class c ON c.oid = name::regclass
-		WHERE pg_has_role(relowner, 'USAGE') AND c.oid <> ALL (coalesce($2::oid[], '{}')) ORDER BY index`
+	// deleteOriginal takes the name of the fence, and then the OID of a sequence. It gives the statement that drops its state.
+	deleteOriginal = `DELETE FROM %s.originals WHERE id::oid = $1 RETURNING format('DROP SEQUENCE %%s', state_id)`
 
 	// sequenceDefinitionQuery gives a sequenceDefinition. One that a column or an event trigger may use must keep working for the writers that the fence admits.
 	sequenceDefinitionQuery = `SELECT json_build_object('OID', seqrelid::bigint, 'Increment', seqincrement, 'Start', seqstart, 'Min', seqmin, 'Max', seqmax, 'CacheSize', seqcache, 'Cycles', seqcycle, 'SizeBytes', typlen,
@@ -170,20 +168,11 @@ func (s *session) checkLockCapacity(ctx context.Context, sequenceCount int) erro
 	return err
 }
 
-// fenceSequences follows the cutover. If that is repeated, it adds the sequences that have since been created in both databases.
+// fenceSequences follows the cutover. If that is repeated, it adds the sequences that have since been created in both databases, or changed in the source.
 func (s *session) fenceSequences(ctx context.Context) error {
 	fenceName := s.getSequenceFenceName()
-	hasFence, fenceError := s.hasSequenceFence(ctx)
-	pairs, err := s.listSequences(ctx)
-	var fencedOIDs []uint32
-	if err = cmp.Or(fenceError, err); hasFence && err == nil {
-		fencedOIDs, err = queryValues[uint32](ctx, s.source, "SELECT id::oid FROM "+fenceName+".originals")
-	}
-	if err != nil {
-		return err
-	}
-	indexes, err := queryValues[int](ctx, s.source, unfencedSequencesQuery, pairs.sourceNames, fencedOIDs)
-	if err != nil || len(indexes) == 0 {
+	sequences, hasFence, err := s.listUnfencedSequences(ctx)
+	if err != nil || len(sequences) == 0 {
 		return err
 	}
 	setRole, createRestoration := "", createDropProcedure
@@ -205,9 +194,12 @@ func (s *session) fenceSequences(ctx context.Context) error {
 				return err
 			}
 		}
-		for _, index := range indexes {
+		for _, q := range sequences {
+			if err := s.unfenceSequence(ctx, q); err != nil {
+				return err
+			}
 			// Once the application uses the target, a setval there could undo its nextval.
-			if err := s.fenceSequence(ctx, pairs.sourceNames[index], pairs.targetNames[index], !hasFence); err != nil {
+			if err := s.fenceSequence(ctx, q.sourceName, q.targetName, !hasFence); err != nil {
 				return err
 			}
 		}
@@ -219,6 +211,22 @@ func (s *session) fenceSequences(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// unfenceSequence undoes what remains of an earlier fenceSequence. A value that the user has set since then stays.
+func (s *session) unfenceSequence(ctx context.Context, q unfencedSequence) error {
+	if !q.wasFenced {
+		return nil
+	}
+	if !q.hasFenceValue {
+		if err := s.writeSourceSequences(ctx, []string{q.sourceName}, []sequenceValue{q.value}); err != nil {
+			return err
+		}
+	}
+	if err := executeStatement(ctx, s.source, fmt.Sprintf("CALL %s.restore_sequences('%d')", s.getSequenceFenceName(), q.oid)); err != nil {
+		return err
+	}
+	return s.executeGeneratedStatements(ctx, fmt.Sprintf(deleteOriginal, s.getSequenceFenceName()), q.oid)
 }
 
 // executeGeneratedStatements runs each row of query as a statement in the source.
@@ -289,7 +297,7 @@ func (s *session) skipUsedValues(ctx context.Context, name string, state sequenc
 	return state, err
 }
 
-// writeSourceSequences is writeSequences for a failback. A fenced sequence gets its value only when the fence is dropped, since the failback may still fail.
+// writeSourceSequences is writeSequences for the source. A fenced sequence gets its value only when it is restored, since a failback may still fail.
 func (s *session) writeSourceSequences(ctx context.Context, names []string, values []sequenceValue) error {
 	hasFence, err := s.hasSequenceFence(ctx)
 	if err != nil {

@@ -29,6 +29,7 @@ type TableResult struct {
 func (r TableResult) describeDifference() string { return "table " + r.Name + ": " + r.Differences[0] }
 
 // Verify compares all rows. While Start runs, it compares snapshots with the same transactions, so the source may be written meanwhile.
+// After the cutover, it returns the results together with an error if the source's sequences may have given values of the target.
 func Verify(ctx context.Context, options Options) (results []TableResult, err error) {
 	resultsByName := map[string]*TableResult{}
 	err = options.runAttempts(ctx, maxAttemptCount, func(s *session) (err error) {
@@ -46,8 +47,10 @@ func Verify(ctx context.Context, options Options) (results []TableResult, err er
 				return err
 			}
 		}
-		results, err = s.compareAllTables(ctx, tables, resultsByName)
-		return err
+		if results, err = s.compareAllTables(ctx, tables, resultsByName); err != nil {
+			return err
+		}
+		return s.checkSequencesUnused(ctx)
 	})
 	return results, err
 }
