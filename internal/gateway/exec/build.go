@@ -6,7 +6,6 @@ import (
 
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
-	"ordex.invalid/ordex.git/internal/gateway/spill"
 )
 
 // buildPipeline creates the operators of stages, which start from outerRow.
@@ -56,6 +55,9 @@ func (q *Query) buildOperator(p *pipeline, input operator, s *stage) operator {
 				buildKey: rowKey{columns: step.BuildKeys}, probeKey: rowKey{columns: step.ProbeKeys},
 			}
 		}
+		if step.IsRepeated {
+			return q.buildRepeatedHashJoin(input, s, step)
+		}
 	case *plan.Filter:
 		return &filter{operator: input, query: q, step: step}
 	case *plan.Project:
@@ -101,9 +103,7 @@ func (q *Query) buildExpansion(s *stage) expansion {
 		if step.IsSorted {
 			return q.buildMergeJoin(s, step)
 		}
-		return &hashJoinExpansion{
-			table: q.getHashTable(s, step), cursor: spill.NewTableCursor(q.newSpillAccount(s)), probeKey: rowKey{columns: step.ProbeKeys}, locksRows: s.locksRows,
-		}
+		return q.buildHashJoin(s, step)
 	case *plan.SharedScan:
 		result := q.getSharedResult(s, step.Source)
 		return &sharedExpansion{result: result, cursor: result.rows.NewCursor(q.newSpillAccount(s)), slots: step.Slots, inputRow: newHeldRow(result.inputs.slots)}

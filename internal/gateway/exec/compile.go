@@ -40,6 +40,8 @@ type stage struct {
 	// inputSlots lists the earlier slots that an Alternatives, or a Nested with tasks, reads.
 	inputSlots []int
 	slotOrder  slotOrder
+	// buildInputSlots lists those that the build stages of a HashJoin read.
+	buildInputSlots []int
 	// sharedStages are those of the source of a SharedScan.
 	sharedStages []*stage
 	// ownSlots lists the slots that the step writes itself.
@@ -112,7 +114,11 @@ func (c *compiler) compileSteps(steps []plan.Step, groupStarts []int, rootDepth 
 			c.slotOrder[step.Previous], s.outputSlots, s.ownSlots = c.writtenCount, []int{step.Previous}, []int{step.Previous}
 			s.children = c.compileSteps(step.Steps, []int{c.writtenCount}, 0)
 		case *plan.HashJoin:
-			s.children = c.compileSteps(step.Build, []int{0}, 0)
+			outerCount := 0
+			if step.IsRepeated {
+				outerCount = c.writtenCount
+			}
+			s.children = c.compileSteps(step.Build, []int{outerCount}, 0)
 			s.intersectionEstimates.buildKeyCount.Store(int64(step.FilterKeyCount))
 		case *plan.SharedScan:
 			s.sharedStages = c.compileShared(step.Source)
@@ -209,9 +215,11 @@ func (c *compiler) analyzeLiveness(stages []*stage, live []int) []int {
 			}
 		case *plan.HashJoin:
 			s.keptSlots = s.slotOrder.sortSlots(s.outputSlots)
-			if outer := c.analyzeLiveness(s.children, appendColumnSlots(slices.Clone(s.keptSlots), step.BuildKeys)); len(outer) > 0 {
-				c.err = fmt.Errorf("the build side of a hash join reads the outer slots %v", outer)
+			s.buildInputSlots = c.analyzeLiveness(s.children, appendColumnSlots(slices.Clone(s.keptSlots), step.BuildKeys))
+			if len(s.buildInputSlots) > 0 && !step.IsRepeated {
+				c.err = fmt.Errorf("the build side of a hash join reads the outer slots %v", s.buildInputSlots)
 			}
+			read = append(read, s.buildInputSlots...)
 		case *plan.Aggregate, *plan.Sort:
 			s.keptSlots = s.slotOrder.sortSlots(passed)
 		}

@@ -51,6 +51,7 @@ func hasUnpredictableStop(nested *plan.Nested) bool {
 func hasVolatileExpression(steps []plan.Step) bool {
 	isVolatile := func(expression expr.Expr) bool { return expression != nil && expr.IsVolatile(expression) }
 	return slices.ContainsFunc(steps, func(step plan.Step) bool {
-		return slices.ContainsFunc(plan.ListExpressions(step), isVolatile) || slices.ContainsFunc(plan.ListPipelines(step), hasVolatileExpression)
+		return plan.IsRepeatedHashJoin(step) || slices.ContainsFunc(plan.ListExpressions(step), isVolatile) ||
+			slices.ContainsFunc(plan.ListPipelines(step), hasVolatileExpression)
 	})
 }

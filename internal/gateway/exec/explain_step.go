@@ -61,10 +61,13 @@ func (e *explainer) describeStep(step plan.Step) (title string, details []string
 		if step.IsSorted {
 			return fmt.Sprintf("Merge Join: %s = %s", e.describeColumns(step.ProbeKeys), e.describeColumns(step.BuildKeys)), nil
 		}
-		if len(step.BuildKeys) == 0 {
-			return "Materialize", nil
+		if step.IsRepeated {
+			details = []string{"Built For: each execution of the subquery"}
 		}
-		return fmt.Sprintf("Hash Join: (%s) = (%s)", e.describeColumns(step.ProbeKeys), e.describeColumns(step.BuildKeys)), nil
+		if len(step.BuildKeys) == 0 {
+			return "Materialize", details
+		}
+		return fmt.Sprintf("Hash Join: (%s) = (%s)", e.describeColumns(step.ProbeKeys), e.describeColumns(step.BuildKeys)), details
 	case *plan.Distinct:
 		return "Distinct: " + e.describeColumns(step.Keys), e.describePresorted(step.Keys[:step.PresortedCount])
 	case *plan.Sort:

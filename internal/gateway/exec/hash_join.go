@@ -10,10 +10,12 @@ import (
 
 // hashTable keeps the rows of the build pipeline of a plan.HashJoin.
 type hashTable struct {
-	query    *Query
-	stage    *stage
-	account  spillAccount
-	build    *pipeline
+	query   *Query
+	stage   *stage
+	account spillAccount
+	build   *pipeline
+	// outerRow has the slots of the enclosing pipeline that build reads.
+	outerRow heldRow
 	buildKey rowKey
 	isBuilt  bool
 	// mayRebuild is plan.HashJoin.MayRebuild.
@@ -35,10 +37,12 @@ const endOfChain = -1
 
 func (q *Query) getHashTable(s *stage, step *plan.HashJoin) *hashTable {
 	return getStageState(q, s, func() *hashTable {
-		return &hashTable{
-			query: q, stage: s, account: q.newSpillAccount(s), build: q.buildPipeline(&heldRow{}, s.children),
+		table := &hashTable{
+			query: q, stage: s, account: q.newSpillAccount(s), outerRow: newHeldRow(s.buildInputSlots),
 			buildKey: rowKey{columns: step.BuildKeys}, rows: rowBuffer{slots: s.keptSlots}, mayRebuild: step.MayRebuild,
 		}
+		table.build = q.buildPipeline(&table.outerRow, s.children)
+		return table
 	})
 }
 
@@ -170,6 +174,12 @@ type hashJoinExpansion struct {
 	locksRows bool
 	// expectedRowCount is not 0 if it does, and the query may stop after that many rows.
 	expectedRowCount int
+}
+
+func (q *Query) buildHashJoin(s *stage, step *plan.HashJoin) *hashJoinExpansion {
+	return &hashJoinExpansion{
+		table: q.getHashTable(s, step), cursor: spill.NewTableCursor(q.newSpillAccount(s)), probeKey: rowKey{columns: step.ProbeKeys}, locksRows: s.locksRows,
+	}
 }
 
 func (h *hashJoinExpansion) open(output demand) {

@@ -41,7 +41,7 @@ func isRowWise(step plan.Step, isNested bool) bool {
 		// Which entries a store combines depends on where its replies end. So do the rows that a termScan leaves to a later Filter.
 		return step.Terms == nil && (step.Pushdown == nil || !step.Pushdown.HasAggregation())
 	case *plan.HashJoin:
-		return !step.IsSorted && step.FilterKeyCount == 0
+		return !step.IsSorted && !step.IsRepeated && step.FilterKeyCount == 0
 	case *plan.Nested:
 		return !slices.ContainsFunc(step.Steps, func(inner plan.Step) bool { return !isRowWise(inner, true) })
 	case *plan.Limit, *plan.Sort, *plan.Distinct:

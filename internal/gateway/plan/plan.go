@@ -124,8 +124,12 @@ type Partial struct {
 // order, whose BuildKeys equal ProbeKeys. NULL matches nothing. Without keys every kept row matches,
 // which materializes an uncorrelated subquery.
 type HashJoin struct {
-	// Build is a pipeline of its own that reads no slot of the enclosing one.
+	// Build is a pipeline of its own that reads no slot of the enclosing one, unless IsRepeated.
 	Build []Step
+	// IsRepeated runs Build again in each group of input rows, which have one value in each slot that it reads. The groups are
+	// those of the enclosing Nested after leaving NestedCount others, or else the runs of the pipeline.
+	IsRepeated  bool
+	NestedCount int
 	// BuildKeys[i] and ProbeKeys[i] have the same type.
 	BuildKeys, ProbeKeys []Column
 	// IsSorted makes it a merge join: Build and the input both ascend in their one key, so only the
@@ -136,6 +140,12 @@ type HashJoin struct {
 	// FilterKeyCount, unless 0, makes it an optional filter, and estimates the keys that Build reads. It then writes no
 	// slot, and may pass rows without a match, which a later step drops.
 	FilterKeyCount int
+}
+
+// IsRepeatedHashJoin reports whether step is a HashJoin with IsRepeated.
+func IsRepeatedHashJoin(step Step) bool {
+	join, isJoin := step.(*HashJoin)
+	return isJoin && join.IsRepeated
 }
 
 // MaxFilterKeyCount bounds HashJoin.FilterKeyCount.

@@ -33,7 +33,7 @@ func RestrictScans(steps []plan.Step) (result []plan.Step) {
 // convertToLookup returns the steps that replace join, or nil.
 func convertToLookup(join *plan.HashJoin, following []plan.Step) []plan.Step {
 	steps := slices.Clone(join.Build)
-	if len(steps) == 0 || slices.ContainsFunc(steps[1:], func(step plan.Step) bool { return !isRowwise(step) }) {
+	if len(steps) == 0 || join.IsRepeated || slices.ContainsFunc(steps[1:], func(step plan.Step) bool { return !isRowwise(step) }) {
 		return nil
 	}
 	for i, key := range join.BuildKeys {

@@ -51,6 +51,8 @@ type binder struct {
 	locations map[*expr.Column]int32
 	// subqueryNames has the column name of each scalar subquery.
 	subqueryNames map[*pg.SubLink]string
+	// joinedSubqueries has the tests that PostgreSQL can turn into joins.
+	joinedSubqueries map[*pg.SubLink]bool
 	// quotedLiterals lets an input error point at the literal that it quotes.
 	quotedLiterals    []*pg.A_Const
 	literalParameters []LiteralParameter

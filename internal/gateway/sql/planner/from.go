@@ -149,10 +149,6 @@ func (b *binder) bindDerivedTable(s, outer *scope, node *pg.SelectStmt) (*source
 	if err != nil {
 		return nil, err
 	}
-	// PostgreSQL merges a lateral subquery without a limit or a grouping into its parent.
-	if result.query.HasLimit() {
-		repeatVolatileSource(result.query)
-	}
 	s.block.Relations = append(s.block.Relations, &logical.Relation{Query: result.query})
 	return &source{columns: result.targets}, nil
 }

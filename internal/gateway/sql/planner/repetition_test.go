@@ -31,7 +31,7 @@ func TestOnlyARepeatableHashTableMayBeRebuilt(t *testing.T) {
 		"SELECT id FROM orders ORDER BY random() LIMIT 20":                    false,
 		"SELECT id FROM orders WHERE id > $1 AND customer_id > $1 LIMIT 20":   false,
 	} {
-		statement, err := buildStatement(loadCatalog(t), "SELECT EXISTS (SELECT FROM ("+sample+") s WHERE s.id + 1 > c.id) FROM customers c")
+		statement, err := buildStatement(loadCatalog(t), "SELECT FROM customers c WHERE NOT EXISTS (SELECT FROM ("+sample+") s WHERE s.id + 1 > c.id)")
 		require.NoError(t, err, sample)
 		join := findStep(statement.Plan.Steps, func(step plan.Step) bool {
 			_, isJoin := step.(*plan.HashJoin)

@@ -21,6 +21,8 @@ const maxTargetCount = 1664
 type boundSelect struct {
 	*scope
 	targets []target
+	// hasPlainRows reports that the query has no set operation, WITH, locking clause, window, grouping or set-returning function.
+	hasPlainRows bool
 }
 
 func (b *binder) bindTopSelect(node *pg.SelectStmt, statement *Statement) (*logical.Query, error) {
@@ -124,14 +126,16 @@ func (b *binder) bindSelectClauses(parent *scope, node *pg.SelectStmt) (*boundSe
 		return nil, err
 	}
 	b.sequenceSettingChanges(result)
-	if s.query.IsGrouped {
-		repeatVolatileSource(s.query)
-	}
+	result.hasPlainRows = node.Op == pg.SetOperation_SETOP_NONE && node.WithClause == nil && len(node.LockingClause)+len(result.windowCalls) == 0 &&
+		!s.query.IsGrouped && s.setFunctions == nil
 	if err := b.expandGroupingSets(result); err != nil {
 		return nil, err
 	}
 	if err := b.addWindowStages(result, node); err != nil {
 		return nil, err
+	}
+	if !canMerge(result) {
+		repeatVolatileRelations(result.query)
 	}
 	return result, b.checkUnusedCommonTables(s)
 }
@@ -275,6 +279,7 @@ func (b *binder) addConditions(s *scope, node *pg.Node, clause string) error {
 	if node == nil {
 		return nil
 	}
+	b.addJoinedSubqueries(node)
 	condition, err := b.bindPredicate(s, node, clause)
 	if err == nil {
 		s.block.Conditions = append(s.block.Conditions, expr.SplitConjunction(condition)...)

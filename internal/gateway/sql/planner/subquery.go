@@ -39,12 +39,13 @@ func (b *binder) bindSubquery(s *scope, node *pg.SubLink, isNegated, treatsNullA
 	case err != nil:
 		return nil, err
 	case node.SubLinkType == pg.SubLinkType_EXISTS_SUBLINK:
+		result.query.IsRepeated = canRepeat(result.query) && !b.canJoinExistenceTest(node, result)
 		return b.addExistenceTest(s, result.query, nil, false)
 	case len(result.targets) != 1:
 		return nil, newError(node.Location, pgerrcode.SyntaxError, "subquery must return only one column")
 	}
 	b.subqueryNames[node] = result.targets[0].name
-	repeatVolatileSource(result.query)
+	repeatVolatileRelations(result.query)
 	result.query, err = b.guardScalarSubquery(s, result.query)
 	if err != nil {
 		return nil, err
@@ -64,7 +65,7 @@ func (b *binder) bindRowSubquery(s *scope, node *pg.SubLink, fieldCount int) ([]
 	if err := checkColumnCount(node, len(result.targets), fieldCount); err != nil {
 		return nil, err
 	}
-	repeatVolatileSource(result.query)
+	repeatVolatileRelations(result.query)
 	result.query, err = b.guardScalarSubquery(s, result.query)
 	if err != nil {
 		return nil, err
@@ -101,37 +102,13 @@ func (b *binder) addScalarSubquery(s *scope, result *boundSelect) []expr.Expr {
 // preventPushdownBelowLocks gives OFFSET 0 to an expression subquery that locks rows. A condition on its
 // result must not run before the lock, which may have to wait for a new version of the row.
 func preventPushdownBelowLocks(query *logical.Query) {
-	if query.Limit == nil && query.Offset == nil && query.ContainsQuery(func(q *logical.Query) bool { return q.Locker != nil }) {
+	if query.Limit == nil && query.Offset == nil && locksRows(query) {
 		query.Offset = expr.NewConstant(types.NewInt(0), types.Int8)
 	}
 }
 
-// repeatVolatileSource makes each execution of a correlated query evaluate the first FROM item that calls a volatile function anew.
-// As in PostgreSQL, a materialized WITH query and the arguments of a function in FROM are still evaluated once.
-func repeatVolatileSource(query *logical.Query) {
-	if query.ContainsExpression(expr.IsVolatile) && isCorrelated(query) {
-		markRepeatedSource(query)
-	}
-}
-
-func markRepeatedSource(query *logical.Query) {
-	for i, relation := range query.Relations {
-		child := relation.Query
-		switch {
-		case !relation.ContainsExpression(expr.IsVolatile):
-		case relation.UnionOutputs != nil:
-			markRepeatedSource(child)
-		case relation.Join == plan.Inner && (relation.Values != nil || child != nil && !child.IsMaterialized):
-			// A later item with inputs may be lateral.
-			if inputs, _ := relation.GetSlots(); i > 0 && !inputs.IsEmpty() {
-				continue
-			}
-			if relation.IsRepeated = true; child != nil {
-				markRepeatedSource(child)
-			}
-			return
-		}
-	}
+func locksRows(query *logical.Query) bool {
+	return query.ContainsQuery(func(q *logical.Query) bool { return q.Locker != nil })
 }
 
 func listValues(targets []target) []expr.Expr {
@@ -210,8 +187,15 @@ func (b *binder) bindQuantifiedSubquery(s *scope, node *pg.SubLink, isNegated, t
 	for i := range right {
 		mayBeNull = mayBeNull || !b.isNotNull(q.left[i]) || !b.isNotNull(right[i])
 	}
+	hasNullCase := mayBeNull && (!treatsNullAsFalse || isNegated)
+	if !b.joinedSubqueries[node] {
+		repeatVolatileRelations(query)
+	}
+	if hasNullCase && query.IsRepeated && !locksRows(query) {
+		return q.addSinglePassTest(query, comparison, isNegated)
+	}
 	match, err := b.addExistenceTest(s, query, comparison, isNegated)
-	if err != nil || !mayBeNull || treatsNullAsFalse && !isNegated {
+	if err != nil || !hasNullCase {
 		return match, err
 	}
 	return q.addNullCase(match, right, isNegated)
@@ -250,6 +234,25 @@ func (q *quantifiedBinder) newComparison(right []expr.Expr) (expr.Expr, error) {
 		}
 	}
 	return q.newOperation(q.operator, q.left, right)
+}
+
+// addSinglePassTest takes the result from the row of query whose comparison is true, or else NULL. The tests of addNullCase
+// would share one evaluation among all outer rows with equal values.
+func (q *quantifiedBinder) addSinglePassTest(query *logical.Query, comparison expr.Expr, isNegated bool) (expr.Expr, error) {
+	best := &logical.Query{Relations: []*logical.Relation{{Query: query}}, Limit: expr.NewConstant(types.NewInt(1), types.Int8)}
+	value, hasRow := q.slots.Define(best, "comparison", comparison), q.slots.Define(best, "has row", expr.NewBoolean(true))
+	best.Conditions = []expr.Expr{&expr.Or{Terms: []expr.Expr{value, &expr.NullTest{Operand: value}}}}
+	best.Order = []plan.SortKey{{Column: logical.ConvertColumn(value), Descending: true}}
+	best, err := q.guardScalarSubquery(q.scope, best)
+	if err != nil {
+		return nil, err
+	}
+	q.scope.block.Relations = append(q.scope.block.Relations, &logical.Relation{Join: plan.Single, Query: best})
+	result, err := expr.NewCase(nil, []expr.Expr{hasRow}, []expr.Expr{value}, expr.NewBoolean(false))
+	if err != nil || !isNegated {
+		return result, err
+	}
+	return expr.NewNot(result)
 }
 
 // addNullCase makes the result NULL if nothing matches and some comparison is NULL.

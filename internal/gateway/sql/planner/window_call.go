@@ -193,7 +193,7 @@ func (b *binder) bindFrame(s *scope, node *pg.WindowDef, call *windowCall) error
 	return cmp.Or(startError, endError)
 }
 
-// shareFrameOffset turns a volatile offset, the value of node, into a subquery. All rows and all calls of its window then have one value.
+// shareFrameOffset turns a volatile offset, the value of node, into a subquery. All rows and all calls of its window then have one value in each execution.
 func (b *binder) shareFrameOffset(s *scope, node *pg.Node, offset expr.Expr) expr.Expr {
 	if offset == nil || !logical.IsVolatile(offset) {
 		return offset
@@ -205,6 +205,7 @@ func (b *binder) shareFrameOffset(s *scope, node *pg.Node, offset expr.Expr) exp
 			s.frameOffsets = map[*pg.Node]expr.Expr{}
 		}
 		s.frameOffsets[node] = b.addScalarSubquery(s, &boundSelect{scope: inner, targets: []target{{value: value}}})[0]
+		s.block.Relations[len(s.block.Relations)-1].IsRepeated = true
 	}
 	return s.frameOffsets[node]
 }

@@ -131,6 +131,7 @@ func (b *binder) bindCommonTable(s *scope, common *commonTable) (*source, error)
 	if !isPart && !common.mayBeRecursive && (node.Ctematerialized == pg.CTEMaterialize_CTEMaterializeAlways || use.query.IsVolatile() ||
 		node.Ctematerialized == pg.CTEMaterialize_CTEMaterializeDefault && use != common.firstUse) {
 		use.query.IsMaterialized, common.firstUse.query.IsMaterialized = true, true
+		use.query.IsCommonTable = true
 	}
 	s.block.Relations = append(s.block.Relations, &logical.Relation{Query: use.query})
 	item := &source{name: node.Ctename, columns: slices.Clone(use.targets)}

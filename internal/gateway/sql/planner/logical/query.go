@@ -41,6 +41,10 @@ type Query struct {
 	UnionColumns []int
 	// IsMaterialized keeps an expression of the parent from being evaluated on a row that the query drops.
 	IsMaterialized bool
+	// IsCommonTable marks a materialized WITH query, whose rows change only with the slots that it reads.
+	IsCommonTable bool
+	// IsRepeated makes each execution evaluate the volatile relations anew. Otherwise one that reads no slot runs once for the statement.
+	IsRepeated bool
 	// Ranking is set if the groups are the partitions of a window whose only function is row_number.
 	Ranking *Ranking
 	// LazyWindowOrder, unless nil, marks the groups as the partitions of a window whose input has side effects, such as locks.
@@ -86,10 +90,20 @@ type Relation struct {
 	UnionOutputs []expr.Expr
 	// IsDriver restricts the relation to the start of the join order, where there is one row so far.
 	IsDriver bool
-	// IsRepeated makes a volatile relation that reads no other start the join order, and run in each execution of its parent.
+	// IsRepeated makes a volatile relation run once in each execution of its parent. A join then has at most one input row.
 	IsRepeated bool
+	// Scope is set for a volatile relation of a query with IsRepeated that can have several input rows, and so is hashed.
+	Scope *Scope
 	// IsCosted makes a left join part of the join order even if it keeps the number of rows, so that its cost counts.
 	IsCosted bool
+}
+
+// Scope describes the query with IsRepeated that encloses a relation.
+type Scope struct {
+	// Inputs has the slots that the query reads from outside. A hash table that depends on one lasts for one execution.
+	Inputs SlotSet
+	// LeftJoinCount is the number of left joins between the query and the relation.
+	LeftJoinCount int
 }
 
 // Table is one use of a table. Its column at position i has slot FirstSlot+i.

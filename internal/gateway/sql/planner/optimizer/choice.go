@@ -355,7 +355,7 @@ func (g *joinGraph) isExport() bool {
 
 // canHash reports whether node may be read once into a hash table, as an alternative to choices.
 func (g *joinGraph) canHash(node *joinNode, choices []*joinChoice) bool {
-	if node.Join != plan.Inner || !node.inputs.IsEmpty() || node.startsEachExecution() || node.IsEndless() {
+	if node.Join != plan.Inner || !node.inputs.IsEmpty() && node.Scope == nil || node.startsEachExecution || node.IsEndless() {
 		return false
 	}
 	// A page must not read a whole table on the word of statistics that may be out of date.
@@ -376,7 +376,7 @@ func (g *joinGraph) chooseHashJoin(node *joinNode, conditions []expr.Expr) (*joi
 	build := &logical.Query{Relations: []*logical.Relation{node.Relation}}
 	var keyConditions []expr.Expr
 	for _, condition := range conditions {
-		if isLocal(condition) {
+		if isLocal(condition) || node.Scope != nil && isConstantInScope(node, condition) {
 			build.Conditions = append(build.Conditions, condition)
 		} else if key, ok := g.matchHashKey(node, condition, isLocal); ok {
 			choice.hashKeys, keyConditions = append(choice.hashKeys, key), append(keyConditions, condition)
@@ -384,7 +384,13 @@ func (g *joinGraph) chooseHashJoin(node *joinNode, conditions []expr.Expr) (*joi
 			choice.filters = append(choice.filters, condition)
 		}
 	}
-	child, err := g.planQuery(build, usage{executionCount: 1})
+	buildUsage := usage{executionCount: 1}
+	if node.Scope != nil && !isUncorrelated(build) {
+		source := *node.Relation
+		source.IsRepeated, source.Scope = true, nil
+		build.Relations[0], buildUsage.isRepeated = &source, true
+	}
+	child, err := g.planQuery(build, buildUsage)
 	if err != nil {
 		return nil, err
 	}

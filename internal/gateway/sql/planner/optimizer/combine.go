@@ -141,7 +141,7 @@ func isVolatileStep(step plan.Step) bool {
 	case *plan.Generate, *plan.Alternatives, *plan.MergeUnion:
 		return true
 	}
-	return logical.IsVolatile(plan.ListExpressions(step)...)
+	return plan.IsRepeatedHashJoin(step) || logical.IsVolatile(plan.ListExpressions(step)...)
 }
 
 // combineEntries makes the stores combine the entries of lookup, if that is possible and can save anything.

@@ -12,11 +12,12 @@ import (
 
 // emitDelayedRelation plans node, now that the number of its input rows is known. An uncorrelated
 // subquery runs once: at the start of the root pipeline or, if it can fail or is volatile, for the first row that needs it.
+// One with IsRepeated runs for the first such row of each execution.
 func (p *pipeline) emitDelayedRelation(g *joinGraph, node *joinNode) {
-	runsOnce := node.inputs.IsEmpty() && node.Join != plan.Left
+	runsOnce := node.inputs.IsEmpty() && node.Join != plan.Left || node.IsRepeated
 	nodeUsage := usage{executionCount: max(p.rowCount, 1), isRepeated: true, isInPage: g.isInPage()}
 	if runsOnce {
-		nodeUsage = usage{executionCount: 1}
+		nodeUsage = usage{executionCount: 1, isRepeated: node.IsRepeated}
 	}
 	choice, err := g.chooseSubqueryPlan(node, nil, nodeUsage)
 	if err != nil {
@@ -32,10 +33,11 @@ func (p *pipeline) emitDelayedRelation(g *joinGraph, node *joinNode) {
 		return
 	}
 	inner := p.newRootPipeline()
+	inner.isRepeated = node.IsRepeated
 	inner.emitQuery(choice.child)
 	nested := &plan.Nested{Kind: node.Join, Steps: inner.finish()}
 	if canSubqueryFail(node.Relation) || node.IsVolatile() || p.changesSetting {
-		p.addOptional(&plan.HashJoin{Build: []plan.Step{nested}}, node.outputs)
+		p.addOptional(&plan.HashJoin{Build: []plan.Step{nested}, IsRepeated: node.IsRepeated}, node.outputs)
 		return
 	}
 	p.addInitial(nested, node.outputs)
@@ -137,9 +139,11 @@ func (p *pipeline) guardsBounds(query *logical.Query) bool {
 }
 
 func (p *pipeline) emitHashJoin(choice *joinChoice) {
-	build := p.newRootPipeline()
+	build, join := p.newRootPipeline(), &plan.HashJoin{IsSorted: choice.isMerged}
+	if choice.child.graph.usage.isRepeated {
+		build.isRepeated, join.IsRepeated, join.NestedCount = true, true, choice.node.Scope.LeftJoinCount
+	}
 	build.emitQuery(choice.child)
-	join := &plan.HashJoin{IsSorted: choice.isMerged}
 	for _, key := range choice.hashKeys {
 		join.BuildKeys = append(join.BuildKeys, build.addKeyColumn(key.build))
 		join.ProbeKeys = append(join.ProbeKeys, p.addKeyColumn(key.probe))

@@ -67,8 +67,8 @@ func hasVolatileExpression(query *logical.Query) bool {
 // expression subquery that only locks runs for the rows that parent selects instead, unless parent merges rows.
 func hasVolatileRows(parent, child *logical.Query) bool {
 	mergesRows := parent.IsGrouped || len(parent.DistinctKeys) > 0
-	return hasVolatileExpression(child) || slices.ContainsFunc(child.Relations, func(relation *logical.Relation) bool {
-		return relation.IsRepeated || isVolatilePerRow(relation) && (mergesRows || !isExpressionSubquery(relation) || relation.ContainsExpression(expr.IsVolatile))
+	return child.IsRepeated || hasVolatileExpression(child) || slices.ContainsFunc(child.Relations, func(relation *logical.Relation) bool {
+		return isVolatilePerRow(relation) && (mergesRows || !isExpressionSubquery(relation) || relation.ContainsExpression(expr.IsVolatile))
 	})
 }
 
@@ -80,11 +80,8 @@ func canPrecedeVolatileSlots(condition expr.Expr, node *joinNode) bool {
 		return false
 	}
 	inputs := logical.GetInputSlots(condition)
-	return (node.startsEachExecution() || node.Query.UnionColumns == nil && node.outputs.ContainsAll(inputs)) && !hasVolatileSlot(node.Query, inputs)
+	return (node.startsEachExecution || node.Query.UnionColumns == nil && node.outputs.ContainsAll(inputs)) && !hasVolatileSlot(node.Query, inputs)
 }
-
-// startsEachExecution reports whether requireRepeatedNodeFirst applies to n.
-func (n *joinNode) startsEachExecution() bool { return n.IsRepeated && n.required == 0 }
 
 // hasVolatileSlot reports whether query, or a branch of it, computes one of slots from something volatile.
 func hasVolatileSlot(query *logical.Query, slots logical.SlotSet) bool {

@@ -60,6 +60,8 @@ type joinNode struct {
 	required relationSet
 	// readsVolatileSlot reports that inputs has a slot that is computed anew for each input row.
 	readsVolatileSlot bool
+	// startsEachExecution reports an inner join with IsRepeated that only other such joins precede.
+	startsEachExecution bool
 	// neighbors has the nodes whose presence changes the conditions on this one.
 	neighbors relationSet
 	choices   map[choiceKey][]*joinChoice
@@ -139,17 +141,7 @@ func (g *joinGraph) resolveDependencies() {
 	}
 	g.postponeVolatileReaders()
 	g.requireEndlessNodeFirst()
-	g.requireRepeatedNodeFirst()
-}
-
-// requireRepeatedNodeFirst starts the join order with a relation that has IsRepeated. Later, it would run for each input row.
-func (g *joinGraph) requireRepeatedNodeFirst() {
-	index := slices.IndexFunc(g.nodes, func(node *joinNode) bool { return node.IsRepeated })
-	for i, node := range g.nodes {
-		if index >= 0 && i != index && g.nodes[index].required == 0 {
-			node.required |= g.nodes[index].bit
-		}
-	}
+	g.orderRepeatedNodes()
 }
 
 // getSlotDependencies returns afterJoins for a slot that belongs neither to the query nor to an enclosing one, such

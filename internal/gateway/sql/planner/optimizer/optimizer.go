@@ -146,6 +146,7 @@ func Optimize(query *logical.Query, slots *logical.Slots, output []int, options 
 // adoptRootQuery prepares a statement or a shared query, of which only the slots of output are read, for the search.
 func (o *optimizer) adoptRootQuery(query *logical.Query, output []int) {
 	o.normalize(query)
+	markRepeatedRelations(query)
 	var needed logical.SlotSet
 	needed.Add(output...)
 	o.removeRedundancy(query, needed, false)

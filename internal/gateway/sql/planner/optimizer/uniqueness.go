@@ -35,10 +35,14 @@ func areJoinedRowsUnique(query *logical.Query, columns []plan.Column) bool {
 // areJoinsDetermined reports whether the joins of query give at most one row for each row of start,
 // or in all if start is nil.
 func areJoinsDetermined(query *logical.Query, start *logical.Relation) bool {
+	return areRelationsDetermined(query, slices.Clone(query.Relations), start)
+}
+
+// areRelationsDetermined is areJoinsDetermined for remaining, a part of the relations of query, which it overwrites.
+func areRelationsDetermined(query *logical.Query, remaining []*logical.Relation, start *logical.Relation) bool {
 	// unknown has the slots that may still differ between two rows.
 	var unknown logical.SlotSet
 	query.CollectSlots(new(logical.SlotSet), &unknown)
-	remaining := slices.Clone(query.Relations)
 	for len(remaining) > 0 {
 		index := slices.IndexFunc(remaining, func(r *logical.Relation) bool { return r == start || isDetermined(r, query.Conditions, unknown) })
 		if index < 0 {
