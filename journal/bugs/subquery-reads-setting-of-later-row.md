@@ -3,7 +3,9 @@
 - **Found by:** An independent reviewer of the fixes to SQL (a model). It precedes them.
 - **Symptom:** With one `set_config` for each outer row, a lateral subquery that reads a table saw the last row's value in every execution. PostgreSQL shows it the value of its own row, unless the setting is an index condition.
 - **Cause:** The reads of a batch of outer rows start together, so all their calls precede the subquery's expressions.
-- **Open:** No code was changed. `ordex.max_batch_rows = 1` corrects a setting in the select list, but a filter then has the first row's value in every execution, so batches of one row are not enough.
-- **Left to try:** Those batches in a statement that both changes and reads a setting, with its filters on settings evaluated at the gateway.
-- **Test:** `subquery_reads_setting_of_later_row.py` in testing/knownbugs, an expected failure.
-- **Cost:** None, since nothing changed.
+  The program of the stores, hash tables, memoized subqueries and sorted lists also kept the first row's value.
+- **Fix:** Where the arguments of `set_config` can differ between rows, its step refuses read-ahead, and so does each earlier one that calls `current_setting`.
+  Expressions that may depend on a setting, such as the time zone, are then evaluated at the gateway for each execution. Later conjuncts of `WHERE` follow that call.
+- **Rejected:** Batches of one row for the whole statement, which would also slow the subquery's own joins.
+- **Test:** `row_settings.sql` in `testing/differential`, which fails without the fix.
+- **Cost:** Such a statement takes at least one round trip for each row and subquery, and its stores do not aggregate (not timed). A call with constants or parameters changes no plan.

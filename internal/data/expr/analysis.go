@@ -31,7 +31,7 @@ func DependsOnContext(root Expr) bool {
 		case *Constant, *And, *Or, *Not, *NullTest, *Like:
 			return false
 		case *Comparison:
-			return node.Left.Type().IsDateTime() && node.Left.Type().Kind != node.Right.Type().Kind
+			return comparesTimeKinds(node.Left, node.Right)
 		case *Call:
 			return node.function.volatility != immutable
 		}
@@ -71,6 +71,36 @@ func ReadsSetting(root Expr) bool { return containsCall(root, "current_setting")
 
 // ChangesSetting reports whether root calls set_config.
 func ChangesSetting(root Expr) bool { return containsCall(root, "set_config") }
+
+// VariesSetting reports whether root calls set_config with arguments that can differ from row to row.
+func VariesSetting(root Expr) bool {
+	return containsNode(root, func(node Expr) bool {
+		call, isCall := node.(*Call)
+		return isCall && call.function.name == "set_config" && slices.ContainsFunc(call.Arguments, func(argument Expr) bool {
+			return HasColumn(argument) || IsVolatile(argument) || ReadsSetting(argument)
+		})
+	})
+}
+
+// MayDependOnSetting reports whether set_config, as of the time zone, may change the value of root.
+func MayDependOnSetting(root Expr) bool {
+	return containsNode(root, func(node Expr) bool {
+		switch node := node.(type) {
+		case *Comparison:
+			return comparesTimeKinds(node.Left, node.Right)
+		case *Quantified:
+			return comparesTimeKinds(node.Left, node.Array)
+		case *Call:
+			return node.function.volatility == stable
+		}
+		return false
+	})
+}
+
+// comparesTimeKinds reports whether a comparison of the operands, or of their elements, converts between types of time.
+func comparesTimeKinds(left, right Expr) bool {
+	return left.Type().IsDateTime() && left.Type().Kind != right.Type().Element().Kind
+}
 
 func containsCall(root Expr, name string) bool {
 	return containsNode(root, func(node Expr) bool {

@@ -96,6 +96,7 @@ func changeSetting(ctx *Context, values arguments) (types.Datum, error) {
 	identifiers := ctx.Identifiers
 	ctx.Environment = ctx.Session.NewEnvironment(ctx.TransactionTime)
 	ctx.Identifiers = identifiers
+	ctx.invalidateListsOfSettings()
 	return getSetting(ctx, arguments{values[0]})
 }
 

@@ -40,6 +40,13 @@ func (c *Context) CountListSetupSteps() (count int) {
 	return count
 }
 
+// invalidateListsOfSettings follows set_config. The arrays that may have changed are searched linearly from then on.
+func (c *Context) invalidateListsOfSettings() {
+	for _, list := range c.lists {
+		list.isUsable = list.isUsable && !MayDependOnSetting(list.node)
+	}
+}
+
 // executionCache is the part of a Context that expressions write.
 type executionCache struct {
 	// heldBytes is the size of the large values that operands and earlier steps hold.

@@ -28,6 +28,9 @@ func (q *Query) appendOperators(p *pipeline, input operator, stages []*stage) op
 }
 
 func (q *Query) appendOperator(p *pipeline, input operator, s *stage) operator {
+	if s.hasBarrier {
+		input = barrier{input}
+	}
 	result := q.buildOperator(p, input, s)
 	p.operators = append(p.operators, result)
 	if q.profiles != nil {

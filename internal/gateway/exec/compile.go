@@ -29,6 +29,8 @@ type stage struct {
 	branches [][]*stage
 	// hasTasks reports that the step runs in a concurrentExpand.
 	hasTasks bool
+	// hasBarrier puts a barrier before the step.
+	hasBarrier bool
 	// locksRows reports that the step, or one that it contains or shares, has a plan.RowLocker.
 	locksRows bool
 	// takesSpareRows lets a Limit collect more candidates than it needs, in case some are locked.
@@ -72,6 +74,12 @@ func Compile(p *plan.Plan) (*Program, error) {
 		return nil, c.err
 	}
 	assignPrefetches(stages, nil)
+	if p.VariesSetting {
+		assignBarriers(stages)
+		for _, shared := range c.sharedStages {
+			assignBarriers(shared)
+		}
+	}
 	return &Program{plan: p, stages: stages}, nil
 }
 

@@ -27,6 +27,8 @@ type Plan struct {
 	SlotNames []string
 	// IsParallelSafe reports that no expression has an effect or reads the session, so any goroutine can evaluate them in any order.
 	IsParallelSafe bool
+	// VariesSetting reports that rows can call set_config with different values, which other expressions may read.
+	VariesSetting bool
 	// Estimates has, for EXPLAIN, the expected number of rows after some of the steps.
 	Estimates map[Step]float64
 }

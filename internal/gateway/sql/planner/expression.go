@@ -182,11 +182,12 @@ func (b *binder) bindBooleanOperation(s *scope, node *pg.BoolExpr, isPredicate b
 	if isPredicate {
 		bindTerm = b.bindPredicate
 	}
-	changesSetting := false
+	changesSetting, variesSetting := false, false
 	for i, argument := range node.Args {
-		// The optimizer chooses the order of the conjuncts of a predicate.
+		// The optimizer chooses the order of the conjuncts of a predicate, unless one gives each row its own setting.
 		termScope := s
-		if i > 0 && (name == "OR" || !isPredicate) {
+		variesSetting = variesSetting || i > 0 && expr.VariesSetting(terms[i-1])
+		if i > 0 && (name == "OR" || !isPredicate || variesSetting) {
 			// A guard can have replaced an earlier call by its slot.
 			changesSetting = expr.ChangesSetting(terms[i-1]) || changesSetting && slices.ContainsFunc(terms[:i], expr.ChangesSetting)
 			termScope = b.getTermScope(s, terms[:i], name == "AND", changesSetting)

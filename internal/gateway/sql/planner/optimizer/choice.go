@@ -93,7 +93,9 @@ func (g *joinGraph) listChoices(node *joinNode, joined relationSet, inputCount f
 	default:
 		choices = []*joinChoice{g.chooseGeneratedRows(node, conditions)}
 	}
-	if isRepeated && g.canHash(node, choices) {
+	rereadsSettings := key.isFirst && g.usage.rereadsSettings && node.Query != nil && !node.Query.IsCommonTable &&
+		!node.IsVolatile() && node.ContainsExpression(expr.ReadsSetting)
+	if isRepeated && !rereadsSettings && g.canHash(node, choices) {
 		choice, err := g.chooseHashJoin(node, slices.Concat(conditions, g.listImpliedFilters(node, 0)))
 		if err != nil {
 			return nil, err
@@ -221,6 +223,9 @@ func (g *joinGraph) chooseSubqueryPlan(node *joinNode, conditions []expr.Expr, u
 	if node.Join == plan.Inner {
 		query, filters = g.pushConditions(node, conditions)
 	}
+	isSubquery := node.Join == plan.Inner || isExpressionSubquery(node.Relation)
+	usage.rereadsSettings = g.variesSetting && isSubquery && !node.inputs.IsEmpty() ||
+		g.usage.rereadsSettings && usage.isRepeated && !node.Query.IsCommonTable
 	usage.needsOneRow = node.Join == plan.Semi || node.Join == plan.Anti || node.Join == plan.First
 	child, err := g.planQuery(query, usage)
 	if err != nil {
@@ -370,7 +375,7 @@ func (g *joinGraph) chooseHashJoin(node *joinNode, conditions []expr.Expr) (*joi
 	isLocal := func(expression expr.Expr) bool {
 		slots := logical.GetInputSlots(expression)
 		slots.RemoveAll(node.outputs)
-		return slots.IsEmpty() && !logical.IsVolatile(expression)
+		return slots.IsEmpty() && !logical.IsVolatile(expression) && (!g.usage.rereadsSettings || !expr.MayDependOnSetting(expression))
 	}
 	choice := &joinChoice{node: node, isHashed: true}
 	build := &logical.Query{Relations: []*logical.Relation{node.Relation}}

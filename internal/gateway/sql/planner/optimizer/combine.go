@@ -31,6 +31,9 @@ const minCombinedRowCount = 4
 
 // pushAggregations gives each grouping and each top N among steps, and among their inner steps, a Lookup that does part of it.
 func (e *emitter) pushAggregations(steps []plan.Step) {
+	if e.variesSetting && plan.ContainsExpression(steps, expr.MayDependOnSetting) {
+		return
+	}
 	for index, step := range steps {
 		for _, inner := range plan.ListPipelines(step) {
 			e.pushAggregations(inner)

@@ -95,7 +95,7 @@ func (e *emitter) emitStatement(best *queryPlan, output []int) ([]plan.Step, err
 }
 
 func (e *emitter) newPlan(steps []plan.Step, output []int) *plan.Plan {
-	return &plan.Plan{SlotCount: len(e.slots.Names), Steps: steps, Output: output, SlotNames: e.slots.Names, Estimates: e.estimates}
+	return &plan.Plan{SlotCount: len(e.slots.Names), Steps: steps, Output: output, SlotNames: e.slots.Names, Estimates: e.estimates, VariesSetting: e.variesSetting}
 }
 
 // setRowCount records the estimate for the last step.

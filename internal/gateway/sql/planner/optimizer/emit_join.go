@@ -89,7 +89,7 @@ func (p *pipeline) gainsFromReuse(choice *joinChoice) bool {
 		return false
 	}
 	isCostly := query.ContainsQuery(func(q *logical.Query) bool { return q.IsGrouped }) || child.isTopN() || child.total/max(child.rowCount, 1) > minReusedCost
-	return isCostly && p.rowCount > 1 && choice.node.UnionOutputs == nil && !query.IsVolatile()
+	return isCostly && p.rowCount > 1 && choice.node.UnionOutputs == nil && !query.IsVolatile() && !query.ContainsExpression(p.readsVaryingSetting)
 }
 
 // minReusedCost is the cost per result row from which the result of a subquery is kept for reuse.
@@ -240,5 +240,6 @@ func (p *pipeline) addLookup(lookup *plan.Lookup, read *tableRead, conditions []
 	// A key that the index entry supplies does not make this Lookup wait for the fetch of that entry's row.
 	p.indexSlots.Add(slices.Collect(getStepInputs(lookup).All())...)
 	p.add(lookup)
-	return read.pushConditions(conditions)
+	// The program of the stores is bound once for the statement.
+	return read.pushConditions(conditions, p.readsVaryingSetting)
 }

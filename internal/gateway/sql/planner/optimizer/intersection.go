@@ -20,7 +20,7 @@ func (g *joinGraph) findIntersectedPath(node *joinNode, path *accessPath) (best 
 		columnSlots.Add(node.Table.FirstSlot + position)
 	}
 	conditions := slices.DeleteFunc(slices.Clone(path.rowConditions), func(condition expr.Expr) bool {
-		return !columnSlots.ContainsAll(logical.GetInputSlots(condition)) || logical.IsVolatile(condition)
+		return !columnSlots.ContainsAll(logical.GetInputSlots(condition)) || logical.IsVolatile(condition) || g.readsVaryingSetting(condition)
 	})
 	if len(conditions) == 0 || !hasStatistics(path.table) {
 		return nil

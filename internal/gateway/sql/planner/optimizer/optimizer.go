@@ -46,7 +46,9 @@ type optimizer struct {
 	statement *logical.Query
 	// changesSetting reports that it calls set_config, so that nothing may read a setting early.
 	changesSetting bool
-	slots          *logical.Slots
+	// variesSetting reports that such a call can give each row another value.
+	variesSetting bool
+	slots         *logical.Slots
 	// readSlots has every slot that some expression, key or output reads.
 	readSlots logical.SlotSet
 	tables    []*logical.Table
@@ -115,6 +117,7 @@ func Optimize(query *logical.Query, slots *logical.Slots, output []int, options 
 	}
 	o.changesSetting = query.ContainsExpression(expr.ChangesSetting)
 	o.adoptRootQuery(query, output)
+	o.variesSetting = o.containsExpression(expr.VariesSetting) && o.containsExpression(expr.MayDependOnSetting)
 	hasChoice := len(o.tables) > 1 || len(o.tables) == 1 && (len(o.tables[0].Indexes) > 1 || len(o.tables[0].ListPrimaryKey()) > 1)
 	best, err := o.planQuery(query, usage{executionCount: 1})
 	if err := cmp.Or(o.reservationError, err); err != nil {
@@ -135,12 +138,22 @@ func Optimize(query *logical.Query, slots *logical.Slots, output []int, options 
 		o.probes = slices.DeleteFunc(o.probes, func(probe Probe) bool { return probe.kind != probeTruth })
 	}
 	result := Result{Plan: emitter.newPlan(steps, output), RowEstimate: best.rowCount, DependsOnStatistics: hasChoice, Probes: o.probes}
-	result.Plan.IsParallelSafe = !query.IsVolatile() && !query.ContainsExpression(expr.MayNeedSession) &&
-		!slices.ContainsFunc(o.sharedQueries, func(shared *logical.SharedQuery) bool { return shared.Query.ContainsExpression(expr.MayNeedSession) })
+	result.Plan.IsParallelSafe = !query.IsVolatile() && !o.containsExpression(expr.MayNeedSession)
 	if options.ListsCandidates {
 		result.Candidates, err = o.listCandidatePlans(query, output)
 	}
 	return result, err
+}
+
+// containsExpression reports whether matches holds for an expression of the statement or of its shared queries.
+func (o *optimizer) containsExpression(matches func(expr.Expr) bool) bool {
+	return o.statement.ContainsExpression(matches) ||
+		slices.ContainsFunc(o.sharedQueries, func(shared *logical.SharedQuery) bool { return shared.Query.ContainsExpression(matches) })
+}
+
+// readsVaryingSetting reports whether value may change between two rows of the statement by a call of set_config.
+func (o *optimizer) readsVaryingSetting(value expr.Expr) bool {
+	return o.variesSetting && expr.MayDependOnSetting(value)
 }
 
 // adoptRootQuery prepares a statement or a shared query, of which only the slots of output are read, for the search.

@@ -44,18 +44,18 @@ func (r *tableRead) listAllColumns() []encoding.ColumnSlot {
 	return r.listColumns(func(int) bool { return hasPortableKeys })
 }
 
-// pushConditions takes the conditions that the store can evaluate, and returns the others.
-func (r *tableRead) pushConditions(conditions []expr.Expr) []expr.Expr {
+// pushConditions takes the conditions that the store can evaluate, apart from the excluded ones, and returns the others.
+func (r *tableRead) pushConditions(conditions []expr.Expr, isExcluded func(expr.Expr) bool) []expr.Expr {
 	var remaining []expr.Expr
 	for _, condition := range conditions {
-		if pushdown.CanPush(condition, r.listAllColumns()) {
+		if !isExcluded(condition) && pushdown.CanPush(condition, r.listAllColumns()) {
 			r.filters = append(r.filters, condition)
 		} else {
 			remaining = append(remaining, condition)
 		}
 	}
 	for _, condition := range remaining {
-		if pushdown.CanAttempt(condition, r.listAllColumns()) {
+		if !isExcluded(condition) && pushdown.CanAttempt(condition, r.listAllColumns()) {
 			r.filters = append(r.filters, &pushdown.Prefilter{Expr: condition})
 		}
 	}

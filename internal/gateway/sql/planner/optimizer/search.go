@@ -22,6 +22,8 @@ type usage struct {
 	needsOneRow    bool
 	// isRepeated is false only if the query is certain to run at most once.
 	isRepeated bool
+	// rereadsSettings reports a correlated subquery, or a part of one, whose executions may have different settings.
+	rereadsSettings bool
 	// drivesPage reports that the rows are the start of a query that needs only its first rows.
 	drivesPage bool
 	// isInPage reports that the query runs for the rows of such a query.

@@ -1,0 +1,21 @@
+-- A statement that calls set_config for each row shows each row its own setting.
+CREATE TABLE rs_tenants (id int PRIMARY KEY, kind int NOT NULL, zone text NOT NULL);
+INSERT INTO rs_tenants SELECT i, i % 2 + 1, (ARRAY['UTC', 'Asia/Tokyo', 'America/New_York'])[i % 3 + 1] FROM generate_series(1, 6) i;
+CREATE TABLE rs_items (id int PRIMARY KEY, tenant int NOT NULL, created_at timestamptz);
+INSERT INTO rs_items SELECT i, i, timestamptz '2020-01-01 00:00+00' + i * interval '1 hour' FROM generate_series(1, 30) i;
+CREATE VIEW rs_visible AS SELECT * FROM rs_items WHERE tenant <= current_setting('rs.tenant')::int;
+SET rs.tenant = '0';
+SELECT i, n FROM generate_series(1, 3) i, LATERAL (SELECT set_config('rs.tenant', i::text, true) v) a, LATERAL (SELECT count(*) n FROM rs_items WHERE v > '' AND abs(id) <= current_setting('rs.tenant')::int) b ORDER BY i;
+SELECT set_config('rs.tenant', id::text, true), (SELECT count(*) FROM rs_visible WHERE kind > 0) FROM rs_tenants ORDER BY id;
+SELECT (SELECT count(*) FROM rs_visible WHERE kind > 0), set_config('rs.tenant', id::text, true) FROM rs_tenants ORDER BY id;
+SELECT set_config('rs.tenant', id::text, true), (SELECT count(*) FROM rs_items i WHERE kind > 0 AND i.id <= current_setting('rs.tenant')::int) FROM rs_tenants ORDER BY id;
+SELECT set_config('rs.tenant', id::text, true), (SELECT sum(tenant * current_setting('rs.tenant')::int) FROM rs_items WHERE tenant > kind) FROM rs_tenants ORDER BY id;
+SELECT set_config('rs.tenant', id::text, true), (SELECT tenant FROM rs_items WHERE kind > 0 ORDER BY abs(tenant - current_setting('rs.tenant')::int) LIMIT 1) FROM rs_tenants ORDER BY id;
+SELECT set_config('rs.tenant', id::text, true), (SELECT max(n) FROM (SELECT count(*) n FROM rs_visible) a WHERE kind > 0) FROM rs_tenants ORDER BY id;
+SELECT set_config('rs.tenant', id::text, true), (SELECT sum(tenant) FROM rs_items WHERE kind > 0 AND tenant = ANY (string_to_array(current_setting('rs.tenant') || ',20', ',')::int[])) FROM rs_tenants ORDER BY id;
+SELECT id FROM rs_tenants WHERE set_config('rs.tenant', id::text, true) > '' AND (SELECT max(tenant) FROM rs_visible WHERE kind > 0) % 2 = 0 ORDER BY id;
+SELECT set_config('rs.tenant', (current_setting('rs.tenant')::int + 1)::text, true), (SELECT tenant + current_setting('rs.tenant')::int FROM rs_items i WHERE i.id = t.id) FROM rs_tenants t ORDER BY id;
+SELECT set_config('timezone', zone, true), (SELECT count(*) FROM rs_items WHERE kind > 0 AND created_at < date '2020-01-02') FROM rs_tenants ORDER BY id;
+SELECT set_config('timezone', zone, true), (SELECT sum(extract(hour FROM created_at) * tenant) FROM rs_items WHERE tenant > kind) FROM rs_tenants ORDER BY id;
+DROP VIEW rs_visible;
+DROP TABLE rs_tenants, rs_items;
