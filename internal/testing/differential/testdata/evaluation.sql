@@ -112,6 +112,18 @@ SELECT CASE WHEN i > 0 THEN (SELECT id FROM agents WHERE id > i ORDER BY id OFFS
 (SELECT id FROM agents ORDER BY id LIMIT nextval('turns')) UNION ALL (SELECT id FROM agents ORDER BY id LIMIT nextval('turns')) ORDER BY 1;
 SELECT nextval('turns');
 
+-- Neither are those of a subquery in FROM that a condition keeps from running.
+PREPARE page (int) AS SELECT * FROM (SELECT id FROM agents ORDER BY id LIMIT $1) a WHERE $1 > 0;
+EXECUTE page(2);
+EXECUTE page(-1);
+PREPARE later_page (int, bool) AS SELECT * FROM (SELECT * FROM (SELECT id FROM agents ORDER BY id OFFSET $1 - 1) a LIMIT 2) b WHERE (SELECT $2);
+EXECUTE later_page(1, true);
+EXECUTE later_page(0, false);
+EXECUTE later_page(0, true);
+DEALLOCATE page;
+DEALLOCATE later_page;
+SELECT * FROM (SELECT id FROM agents LIMIT -1) a WHERE now() IS NULL;
+
 -- Each execution of a correlated subquery evaluates its volatile FROM item.
 SELECT setval('turns', 1);
 SELECT (SELECT id FROM (SELECT id FROM agents ORDER BY id OFFSET nextval('turns') LIMIT 1) a WHERE i = i) FROM generate_series(1, 3) i ORDER BY i;

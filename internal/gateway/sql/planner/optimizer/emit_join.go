@@ -131,11 +131,12 @@ func hasScalarAggregate(p *queryPlan) bool { return p.graph.query.IsScalarAggreg
 // A plan.Limit in the same pipeline would evaluate them even without a row.
 func (p *pipeline) guardsBounds(query *logical.Query) bool {
 	needsGuard := func(bound expr.Expr) bool {
-		count, isConstant := getConstantCount(bound)
-		return bound != nil && (expr.HasColumn(bound) || logical.IsVolatile(bound) || query.IsMaterialized && (!isConstant || count < 0))
+		_, isConstant := getConstantCount(bound)
+		return bound != nil && (expr.HasColumn(bound) || logical.IsVolatile(bound) || query.IsMaterialized && !isConstant ||
+			p.classify(probeTruth, requireBuilt(expr.NewComparison(expr.Less, bound, newCount(0)))) == classTrue)
 	}
-	return (needsGuard(query.Limit) || needsGuard(query.Offset)) &&
-		slices.ContainsFunc(p.steps, func(step plan.Step) bool { _, isFilter := step.(*plan.Filter); return isFilter })
+	return slices.ContainsFunc(p.steps, func(step plan.Step) bool { _, isFilter := step.(*plan.Filter); return isFilter }) &&
+		(needsGuard(query.Limit) || needsGuard(query.Offset))
 }
 
 func (p *pipeline) emitHashJoin(choice *joinChoice) {
