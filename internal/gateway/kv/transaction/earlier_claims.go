@@ -24,6 +24,7 @@ type claimReservation struct {
 func (t *Transaction) LockWithinLimit(ctx context.Context, keys [][]byte, mode storepb.LockMode, maxCount, remainingCount int) ([]int, error) {
 	s, earlier := &t.statement, &t.waiter.earlierClaims
 	s.claims.hasUnknownLimit = s.claims.hasUnknownLimit || remainingCount == 0
+	s.claims.isLarge = s.claims.isLarge || max(maxCount, remainingCount) >= minLargeClaimCount
 	if len(earlier.keys) == 0 || earlier.hasUnknownLimit || s.claims.hasUnknownLimit || !s.HasSingleClaim || !s.IsRestartable ||
 		t.waiter.hasMissedClaims || !t.usesLockTables {
 		return t.LockAvailable(ctx, keys, mode, maxCount)
@@ -35,7 +36,8 @@ func (t *Transaction) LockWithinLimit(ctx context.Context, keys [][]byte, mode s
 			r.pendingKeys[string(key)] = true
 		}
 	}
-	if r.countPendingKeys(keys)+r.countSpareKeys(remainingCount) < maxCount && !r.areVersionsChecked {
+	// A small claim locks changed keys only after a short result, so a search for them to the end of the queue is short too.
+	if earlier.isLarge && r.countPendingKeys(keys)+r.countSpareKeys(remainingCount) < maxCount && !r.areVersionsChecked {
 		if err := t.dropChangedClaims(ctx, mode); err != nil {
 			return nil, t.Fail(err)
 		}

@@ -63,6 +63,8 @@ type statementWaits struct {
 	hasRestartedEarly bool
 	// hasMissedRows reports a restart by CheckShortResult for a changed key, and hasMissedClaims one for a claimReservation.
 	hasMissedRows, hasMissedClaims bool
+	// missedRowsRestartCount is the restartCount of the attempt that follows hasMissedRows.
+	missedRowsRestartCount int
 	// claimTime is that of the first request of LockAvailable, or 0.
 	claimTime monotonic.Instant
 	claimHistory

@@ -22,6 +22,8 @@ const (
 	maxSkipRestartCount = 2
 	// It does so from the start within maxInstantSkipAge, unless it has waited. PostgreSQL could have met each of those locks too.
 	maxInstantSkipAge = 250 * time.Millisecond
+	// A claim of minLargeClaimCount keys or more, such as one without a limit, locks the changed ones for its next attempt.
+	minLargeClaimCount = 1024
 	// maxCheckedLockCount bounds Transaction.checkedLocks, which is searched linearly.
 	maxCheckedLockCount = 128
 	// Another node aborts a transaction only after it has held its locks for longer than minAbortedClaimAge.
@@ -51,6 +53,8 @@ type claimedKeys struct {
 	readTimestamp uint64
 	// hasUnknownLimit reports a call of LockWithinLimit without a remainingCount.
 	hasUnknownLimit bool
+	// isLarge reports one for minLargeClaimCount keys or more.
+	isLarge bool
 	// areReleased reports that a restart after errUnusedClaims has released keys.
 	areReleased bool
 	// digest is the sum of the hashes of the keys of all calls.
@@ -85,8 +89,8 @@ func (c *claimedKeys) addCall(keys [][]byte, readTimestamp uint64) {
 // LockAvailable locks the first maxCount of keys that are available, without waiting for any, and returns
 // their indexes. keys may repeat.
 //
-// A key is unavailable if another transaction holds it during the call. One that changed earlier is locked, and
-// restarts the statement, unless skipsChangedKeys. Other callers skip each key that it locks, so it locks only keys that it returns.
+// A key is unavailable if another transaction holds it during the call. One that changed earlier is treated as
+// chooseChangePolicy says. Other callers skip each key that it locks, so it locks only keys that it returns.
 func (t *Transaction) LockAvailable(ctx context.Context, keys [][]byte, mode storepb.LockMode, maxCount int) (indexes []int, err error) {
 	if err := t.waitForTasks(ctx, 0); err != nil {
 		return nil, err
@@ -97,7 +101,8 @@ func (t *Transaction) LockAvailable(ctx context.Context, keys [][]byte, mode sto
 		start := statement.start
 		t.waiter.claimStart = &start
 	}
-	if statement.restartsOnConflict() && !t.skipsChangedKeys() && len(keys) > 0 {
+	policy := t.chooseChangePolicy()
+	if policy == lockChangedKeys && len(keys) > 0 {
 		statement.readTimestamp, err = t.client.getLatestTimestamp(ctx)
 		if err != nil {
 			return nil, t.Fail(err)
@@ -106,19 +111,26 @@ func (t *Transaction) LockAvailable(ctx context.Context, keys [][]byte, mode sto
 	search := &lockSearch{statement: statement, mode: mode, isLocked: make(map[string]bool, len(keys)), examinedTerms: map[uint32]uint64{}}
 	order := t.waiter.earlierClaims.sortIndexes(keys, t.statement.reservation.pendingKeys)
 	orderedKeys := selectKeys(keys, order)
+	// Once needsRestart is set, the loop only collects the keys that are locked already.
+	needsRestart := false
 	for rank := 0; rank < len(keys) && len(indexes) < maxCount; rank++ {
 		key := orderedKeys[rank]
-		for _, isKnown := search.isLocked[string(key)]; !isKnown; _, isKnown = search.isLocked[string(key)] {
+		for _, isKnown := search.isLocked[string(key)]; !isKnown && !needsRestart; _, isKnown = search.isLocked[string(key)] {
 			if err := t.tryLocks(ctx, search, orderedKeys[rank:], maxCount-len(indexes)); err != nil {
 				return nil, t.Fail(err)
 			}
 		}
 		if search.isLocked[string(key)] {
 			indexes = append(indexes, order[rank])
+		} else if policy == restartAtChangedKey && t.statement.hasSkippedChanges {
+			needsRestart = true
 		}
 	}
 	if slices.Sort(indexes); len(indexes) > 0 {
 		t.statement.claims.addCall(selectKeys(keys, indexes), t.statement.readTimestamp)
+	}
+	if needsRestart {
+		return nil, t.Fail(ErrRestartStatement)
 	}
 	if t.usesLockTables || statement.readTimestamp > t.statement.readTimestamp {
 		// These locks are held already. The end of the statement has them logged, after a search for versions above the snapshot if that is due.
@@ -192,22 +204,45 @@ func (t *Transaction) releaseUnusedClaims(ctx context.Context) error {
 	return t.sendUndo(ctx, t.groups.listLocksAfter(after), after, through, false)
 }
 
-func (t *Transaction) skipsChangedKeys() bool {
-	isInstant := t.statement.WaitsOnlyForRows && t.waiter.recordedKey == nil && monotonic.Now()-t.statement.startTime < maxInstantSkipAge
-	return isInstant && !t.waiter.hasMissedRows || t.restartCount >= maxSkipRestartCount
+// changePolicy says what LockAvailable does with a key that nobody holds, but that has changed since the snapshot.
+type changePolicy int
+
+const (
+	// skipChangedKeys treats it as unavailable. A statement that cannot restart fails instead.
+	skipChangedKeys changePolicy = iota
+	// restartAtChangedKey restarts without its lock. Others would skip the key, and the next attempt may not reach it.
+	restartAtChangedKey
+	// lockChangedKeys locks it, and restarts at the end of the attempt. The next one then finds it unchanged.
+	lockChangedKeys
+)
+
+func (t *Transaction) chooseChangePolicy() changePolicy {
+	s, w := &t.statement, &t.waiter
+	isInstant := s.WaitsOnlyForRows && w.recordedKey == nil && monotonic.Now()-s.startTime < maxInstantSkipAge
+	switch {
+	case !s.restartsOnConflict():
+		return skipChangedKeys
+	case w.hasMissedRows && t.restartCount == w.missedRowsRestartCount:
+		return lockChangedKeys
+	case isInstant || t.restartCount >= maxSkipRestartCount:
+		return skipChangedKeys
+	case s.claims.isLarge:
+		return lockChangedKeys
+	}
+	return restartAtChangedKey
 }
 
 // CheckShortResult follows the last LockAvailable of a statement that has got fewer keys than it asked for. It returns ErrRestartStatement
-// if one was skipped although nobody held it any more. The next attempt locks such keys. It does the same if LockWithinLimit has kept room in vain.
+// once if one was skipped although nobody held it any more. The next attempt locks such keys. It does the same if LockWithinLimit has kept room in vain.
 func (t *Transaction) CheckShortResult() error {
 	if t.statement.reservation.hasPassedKeys {
 		t.waiter.hasMissedClaims = true
 		return t.Fail(ErrRestartStatement)
 	}
-	if !t.statement.hasSkippedChanges || t.restartCount >= maxSkipRestartCount {
+	if !t.statement.hasSkippedChanges || t.waiter.hasMissedRows {
 		return nil
 	}
-	t.waiter.hasMissedRows = true
+	t.waiter.hasMissedRows, t.waiter.missedRowsRestartCount = true, t.restartCount+1
 	return t.Fail(ErrRestartStatement)
 }
 

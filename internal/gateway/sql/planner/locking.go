@@ -107,6 +107,16 @@ func (b *binder) bindLockingClauses(s *scope, query *pg.SelectStmt, isOutermost 
 	return nil
 }
 
+// removeRepeatedLocks removes the locks from start on that equal an earlier one. They come from a second binding of a query that runs once.
+func (b *binder) removeRepeatedLocks(start int) {
+	added := slices.DeleteFunc(b.locks[start:], func(lock RowLock) bool {
+		return slices.ContainsFunc(b.locks[:start], func(earlier RowLock) bool {
+			return lock.Table == earlier.Table && lock.Mode == earlier.Mode && lock.WaitPolicy == earlier.WaitPolicy && lock.KeyOffset == earlier.KeyOffset
+		})
+	})
+	b.locks = b.locks[:start+len(added)]
+}
+
 // bindLockKeys sets lock.UniqueIndexes, and returns the columns of table that lock needs.
 func bindLockKeys(lock *RowLock, table *logical.Table) (keys []*expr.Column) {
 	for _, index := range table.Indexes[1:] {

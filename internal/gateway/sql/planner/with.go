@@ -32,6 +32,7 @@ type reusableQuery struct {
 // bindUse returns one more use of r.
 func (b *binder) bindUse(r *reusableQuery) (*boundSelect, error) {
 	if r.shared == nil {
+		lockCount := len(b.locks)
 		use, err := b.bindResolvedSelect(r.outer, r.definition)
 		if r.firstUse == nil {
 			r.firstUse = use
@@ -42,6 +43,7 @@ func (b *binder) bindUse(r *reusableQuery) (*boundSelect, error) {
 		if err != nil || use == r.firstUse || use.query.IsDeterministic() {
 			return use, err
 		}
+		b.removeRepeatedLocks(lockCount)
 		r.shared = &logical.SharedQuery{Name: r.name, Query: use.query, Outputs: listTargetSlots(use.targets)}
 		r.shared.Inputs, _ = (&logical.Relation{Query: use.query}).GetSlots()
 		r.readShared(r.firstUse)

@@ -129,6 +129,8 @@ func TestRestartedClaimReturnsTheJobsThatItHasLocked(t *testing.T) {
 	}{
 		{"SELECT id FROM (%s) claimed", 3, "", "-50\n2\n3"},
 		{"WITH deleted AS (DELETE FROM jobs WHERE id IN (%s) RETURNING id) SELECT id FROM deleted ORDER BY id", 3, "", "-50\n2\n3"},
+		{"WITH claimed AS (%s) SELECT id FROM claimed WHERE id IN (TABLE claimed) ORDER BY id", 3, "", "-50\n2\n3"},
+		{"WITH claimed AS (%s), deleted AS (DELETE FROM jobs WHERE id IN (TABLE claimed)) SELECT id FROM claimed ORDER BY id", 3, "", "-50\n2\n3"},
 		{"SELECT count(*), min(id), max(id) FROM (%s) claimed", 1100, "", "1100|-50|1100"},
 		// The room for a job that matches no longer goes to a newer one.
 		{"SELECT id FROM (%s) claimed", 3, "INSERT INTO canceled_jobs VALUES (2), (3)", "-50\n-49\n-48"},
@@ -140,6 +142,74 @@ func TestRestartedClaimReturnsTheJobsThatItHasLocked(t *testing.T) {
 			c.first.MustRun("SELECT pg_advisory_unlock(1)")
 		})
 		c.first.Expect("SELECT count(*) FROM (SELECT FROM jobs FOR UPDATE SKIP LOCKED) available", "54")
+		c.second.MustRun("ROLLBACK")
+	}
+}
+
+// Newer jobs precede job 2, which changes during the claim. The claim then waits before it ends.
+func TestClaimHoldsNoChangedJobThatItDoesNotReturn(t *testing.T) {
+	t.Parallel()
+	dsns := sqltest.StartCluster(t).DSNs
+	c := clientPair{sqltest.Connect(t, dsns[0]), sqltest.Connect(t, dsns[1]), sqltest.Connect(t, dsns[1]), t, dsns[1]}
+	c.first.MustRun("CREATE TABLE jobs (id int PRIMARY KEY)")
+	const claim = `WITH claimed AS MATERIALIZED (SELECT id FROM jobs WHERE (SELECT pg_advisory_xact_lock(1)::text) = '' ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED)
+		SELECT id, pg_advisory_xact_lock(2) FROM claimed`
+	for _, test := range []struct{ change, expectedClaimed, expectedAvailable string }{
+		{"DELETE FROM jobs WHERE id = 1", "-2|\n-1|", "2"},
+		{"", "-2|\n1|", "-1\n2"},
+	} {
+		c.first.MustRun("DELETE FROM jobs; INSERT INTO jobs VALUES (1), (2); SELECT pg_advisory_lock(1), pg_advisory_lock(2)")
+		c.second.MustRun("BEGIN")
+		c.expectAfterWait(c.second, claim, test.expectedClaimed, func() {
+			c.first.MustRun("UPDATE jobs SET id = id WHERE id = 2; INSERT INTO jobs VALUES (-2), (-1); " + test.change)
+			c.first.MustRun("SELECT pg_advisory_unlock(1)")
+			c.observer.WaitUntil("SELECT objid FROM pg_locks WHERE NOT granted", "2")
+			c.first.Expect("SELECT id FROM jobs ORDER BY id FOR UPDATE SKIP LOCKED", test.expectedAvailable)
+			c.first.MustRun("SELECT pg_advisory_unlock(2)")
+		})
+		c.second.MustRun("ROLLBACK")
+	}
+}
+
+// Each attempt waits for the advisory lock with its number, during which the only job changes. The fourth locks it all the same.
+func TestClaimReturnsAJobThatKeepsChanging(t *testing.T) {
+	t.Parallel()
+	dsns := sqltest.StartCluster(t).DSNs
+	c := clientPair{sqltest.Connect(t, dsns[0]), sqltest.Connect(t, dsns[1]), sqltest.Connect(t, dsns[1]), t, dsns[1]}
+	c.first.MustRun(`CREATE SEQUENCE attempts CACHE 1; CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1);
+		SELECT pg_advisory_lock(number) FROM generate_series(1, 4) number`)
+	const claim = "SELECT id FROM jobs WHERE (SELECT pg_advisory_xact_lock(nextval('attempts'))::text) = '' ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED"
+	c.expectAfterWait(c.second, claim, "1", func() {
+		for attempt := 1; attempt <= 4; attempt++ {
+			c.observer.WaitUntil("SELECT objid FROM pg_locks WHERE NOT granted", fmt.Sprint(attempt))
+			c.first.MustRun("UPDATE jobs SET id = id")
+			if attempt == 4 {
+				// The last attempt keeps room for job 1.
+				c.first.MustRun("INSERT INTO jobs VALUES (0)")
+			}
+			c.first.MustRun(fmt.Sprintf("SELECT pg_advisory_unlock(%d)", attempt))
+		}
+	})
+}
+
+// A claim of few jobs locks no changed one, so here another table takes away those of its first attempt.
+func TestRestartedClaimReleasesTheJobsThatMatchNoLonger(t *testing.T) {
+	t.Parallel()
+	dsns := sqltest.StartCluster(t).DSNs
+	c := clientPair{sqltest.Connect(t, dsns[0]), sqltest.Connect(t, dsns[1]), sqltest.Connect(t, dsns[1]), t, dsns[1]}
+	c.first.MustRun(`CREATE TABLE jobs (id int PRIMARY KEY); CREATE TABLE canceled_jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1), (2), (3), (4);
+		CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items SELECT generate_series(1, 17000)`)
+	const claim = `SELECT id FROM jobs WHERE (SELECT pg_advisory_xact_lock(1)::text) = '' AND id NOT IN (TABLE canceled_jobs) ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED`
+	for _, earlierStatements := range []string{
+		"SELECT", "INSERT INTO items SELECT generate_series(-1023, -1)", "SELECT FROM items FOR UPDATE SKIP LOCKED; INSERT INTO items VALUES (-1)", "CREATE TABLE notes (id int)",
+	} {
+		c.first.MustRun("DELETE FROM canceled_jobs; SELECT pg_advisory_lock(1)")
+		c.second.MustRun("BEGIN; " + earlierStatements)
+		c.expectAfterWait(c.second, claim, "3\n4", func() {
+			c.first.MustRun("UPDATE jobs SET id = id WHERE id = 1; INSERT INTO canceled_jobs VALUES (1), (2)")
+			c.first.MustRun("SELECT pg_advisory_unlock(1)")
+		})
+		c.first.Expect("SELECT id FROM jobs ORDER BY id FOR UPDATE SKIP LOCKED", "1\n2")
 		c.second.MustRun("ROLLBACK")
 	}
 }
