@@ -86,7 +86,8 @@ func (l *leader) reportObjectLockWait(ctx context.Context, request *metapb.Objec
 	isVictim, awaitedIDs := l.lockQueues.ReportWait(&lockqueue.ExternalWait{
 		OwnerID: request.OwnerId, TransactionID: request.TransactionId, StartTime: lock.StartTime, WeakHolderIDs: weakHolderIDs, RecallTime: recallTime,
 		// A migration that locks tables in another order than steady writers do would otherwise never succeed.
-		IsLastVictim: lock.Mode == metapb.ModeSchemaChange,
+		IsLastVictim:  lock.Mode == metapb.ModeSchemaChange || request.VictimOrder == metapb.VictimOrder_VICTIM_ORDER_LAST,
+		IsFirstVictim: request.VictimOrder == metapb.VictimOrder_VICTIM_ORDER_FIRST,
 		ListBlockers: func() (holderIDs, predecessorIDs []uint64) {
 			_, blockers := l.findObjectLock(request)
 			return blockers.HolderIDs, blockers.PredecessorIDs

@@ -8,4 +8,4 @@
 - **Rejected:** Undoing the first fix brings back its deadlock. The full lock from the start stops the writers of other children, and deadlocks with them if the block alters their table later.
 - **Test:** `TestConcurrentSchemaChanges` in `sql/transaction`: "a user of a new parent may go on to write it", which failed without the fix.
 - **Cost:** The block takes one more lock of the parent. Each later wait for a table lock takes two more log entries and one more recall for each statement that has added such a key (not timed).
-- **Limit:** A transaction that uses the parent first and then writes the altered table [still deadlocks](unvalidated-foreign-key-deadlocks-with-writer-of-two-children.md) with the commit.
+- **Limit:** A transaction that uses the parent first and then writes the altered table [still deadlocked](unvalidated-foreign-key-deadlocks-with-writer-of-two-children.md) with the commit.

@@ -150,6 +150,57 @@ func (ObjectLockState) EnumDescriptor() ([]byte, []int) {
 	return file_internal_api_metapb_object_locks_proto_rawDescGZIP(), []int{1}
 }
 
+// VictimOrder ranks a wait among the members of a deadlock.
+type VictimOrder int32
+
+const (
+	// That of the lock's mode: last for a schema change, and otherwise by age.
+	VictimOrder_VICTIM_ORDER_UNSPECIFIED VictimOrder = 0
+	VictimOrder_VICTIM_ORDER_FIRST       VictimOrder = 1
+	VictimOrder_VICTIM_ORDER_LAST        VictimOrder = 2
+)
+
+// Enum value maps for VictimOrder.
+var (
+	VictimOrder_name = map[int32]string{
+		0: "VICTIM_ORDER_UNSPECIFIED",
+		1: "VICTIM_ORDER_FIRST",
+		2: "VICTIM_ORDER_LAST",
+	}
+	VictimOrder_value = map[string]int32{
+		"VICTIM_ORDER_UNSPECIFIED": 0,
+		"VICTIM_ORDER_FIRST":       1,
+		"VICTIM_ORDER_LAST":        2,
+	}
+)
+
+func (x VictimOrder) Enum() *VictimOrder {
+	p := new(VictimOrder)
+	*p = x
+	return p
+}
+
+func (x VictimOrder) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (VictimOrder) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_api_metapb_object_locks_proto_enumTypes[2].Descriptor()
+}
+
+func (VictimOrder) Type() protoreflect.EnumType {
+	return &file_internal_api_metapb_object_locks_proto_enumTypes[2]
+}
+
+func (x VictimOrder) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use VictimOrder.Descriptor instead.
+func (VictimOrder) EnumDescriptor() ([]byte, []int) {
+	return file_internal_api_metapb_object_locks_proto_rawDescGZIP(), []int{2}
+}
+
 type ObjectLockWaitResult int32
 
 const (
@@ -187,11 +238,11 @@ func (x ObjectLockWaitResult) String() string {
 }
 
 func (ObjectLockWaitResult) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_api_metapb_object_locks_proto_enumTypes[2].Descriptor()
+	return file_internal_api_metapb_object_locks_proto_enumTypes[3].Descriptor()
 }
 
 func (ObjectLockWaitResult) Type() protoreflect.EnumType {
-	return &file_internal_api_metapb_object_locks_proto_enumTypes[2]
+	return &file_internal_api_metapb_object_locks_proto_enumTypes[3]
 }
 
 func (x ObjectLockWaitResult) Number() protoreflect.EnumNumber {
@@ -200,7 +251,7 @@ func (x ObjectLockWaitResult) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ObjectLockWaitResult.Descriptor instead.
 func (ObjectLockWaitResult) EnumDescriptor() ([]byte, []int) {
-	return file_internal_api_metapb_object_locks_proto_rawDescGZIP(), []int{2}
+	return file_internal_api_metapb_object_locks_proto_rawDescGZIP(), []int{3}
 }
 
 // ObjectLock is a request in meta's log. It is granted for all its objects at once.
@@ -445,6 +496,7 @@ type ObjectLockWaitRequest struct {
 	IsNowait bool `protobuf:"varint,6,opt,name=is_nowait,json=isNowait,proto3" json:"is_nowait,omitempty"`
 	// held_locks has the weak locks of the session. Only the first call of a wait needs it.
 	HeldLocks     []*WeakLock `protobuf:"bytes,7,rep,name=held_locks,json=heldLocks,proto3" json:"held_locks,omitempty"`
+	VictimOrder   VictimOrder `protobuf:"varint,8,opt,name=victim_order,json=victimOrder,proto3,enum=ordex.meta.VictimOrder" json:"victim_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,6 +578,13 @@ func (x *ObjectLockWaitRequest) GetHeldLocks() []*WeakLock {
 		return x.HeldLocks
 	}
 	return nil
+}
+
+func (x *ObjectLockWaitRequest) GetVictimOrder() VictimOrder {
+	if x != nil {
+		return x.VictimOrder
+	}
+	return VictimOrder_VICTIM_ORDER_UNSPECIFIED
 }
 
 type ObjectLockWaitReply struct {
@@ -827,7 +886,7 @@ const file_internal_api_metapb_object_locks_proto_rawDesc = "" +
 	"\x0fObjectLockTable\x12,\n" +
 	"\x05locks\x18\x01 \x03(\v2\x16.ordex.meta.ObjectLockR\x05locks\x123\n" +
 	"\x06grants\x18\x02 \x03(\v2\x1b.ordex.meta.ObjectLockGrantR\x06grants\x12)\n" +
-	"\x10pruned_timestamp\x18\x03 \x01(\x04R\x0fprunedTimestamp\"\x8b\x02\n" +
+	"\x10pruned_timestamp\x18\x03 \x01(\x04R\x0fprunedTimestamp\"\xc7\x02\n" +
 	"\x15ObjectLockWaitRequest\x12\x19\n" +
 	"\bowner_id\x18\x01 \x01(\x04R\aownerId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12%\n" +
@@ -836,7 +895,8 @@ const file_internal_api_metapb_object_locks_proto_rawDesc = "" +
 	"\tmay_block\x18\x05 \x01(\bR\bmayBlock\x12\x1b\n" +
 	"\tis_nowait\x18\x06 \x01(\bR\bisNowait\x123\n" +
 	"\n" +
-	"held_locks\x18\a \x03(\v2\x14.ordex.meta.WeakLockR\theldLocks\"\x93\x01\n" +
+	"held_locks\x18\a \x03(\v2\x14.ordex.meta.WeakLockR\theldLocks\x12:\n" +
+	"\fvictim_order\x18\b \x01(\x0e2\x17.ordex.meta.VictimOrderR\vvictimOrder\"\x93\x01\n" +
 	"\x13ObjectLockWaitReply\x128\n" +
 	"\x06result\x18\x01 \x01(\x0e2 .ordex.meta.ObjectLockWaitResultR\x06result\x12$\n" +
 	"\x0emax_holder_age\x18\x02 \x01(\x03R\fmaxHolderAge\x12\x1c\n" +
@@ -874,7 +934,11 @@ const file_internal_api_metapb_object_locks_proto_rawDesc = "" +
 	"\x1aOBJECT_LOCK_STATE_RELEASED\x10\x00\x12\x1e\n" +
 	"\x1aOBJECT_LOCK_STATE_DEFERRED\x10\x01\x12\x1c\n" +
 	"\x18OBJECT_LOCK_STATE_QUEUED\x10\x02\x12\x1d\n" +
-	"\x19OBJECT_LOCK_STATE_GRANTED\x10\x03*\xaf\x01\n" +
+	"\x19OBJECT_LOCK_STATE_GRANTED\x10\x03*Z\n" +
+	"\vVictimOrder\x12\x1c\n" +
+	"\x18VICTIM_ORDER_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12VICTIM_ORDER_FIRST\x10\x01\x12\x15\n" +
+	"\x11VICTIM_ORDER_LAST\x10\x02*\xaf\x01\n" +
 	"\x14ObjectLockWaitResult\x12#\n" +
 	"\x1fOBJECT_LOCK_WAIT_RESULT_BLOCKED\x10\x00\x12!\n" +
 	"\x1dOBJECT_LOCK_WAIT_RESULT_READY\x10\x01\x12$\n" +
@@ -893,37 +957,39 @@ func file_internal_api_metapb_object_locks_proto_rawDescGZIP() []byte {
 	return file_internal_api_metapb_object_locks_proto_rawDescData
 }
 
-var file_internal_api_metapb_object_locks_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_api_metapb_object_locks_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_internal_api_metapb_object_locks_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_api_metapb_object_locks_proto_goTypes = []any{
 	(ObjectLockMode)(0),           // 0: ordex.meta.ObjectLockMode
 	(ObjectLockState)(0),          // 1: ordex.meta.ObjectLockState
-	(ObjectLockWaitResult)(0),     // 2: ordex.meta.ObjectLockWaitResult
-	(*ObjectLock)(nil),            // 3: ordex.meta.ObjectLock
-	(*ObjectLockGrant)(nil),       // 4: ordex.meta.ObjectLockGrant
-	(*ObjectLockTable)(nil),       // 5: ordex.meta.ObjectLockTable
-	(*ObjectLockWaitRequest)(nil), // 6: ordex.meta.ObjectLockWaitRequest
-	(*ObjectLockWaitReply)(nil),   // 7: ordex.meta.ObjectLockWaitReply
-	(*RecallRequest)(nil),         // 8: ordex.meta.RecallRequest
-	(*RecallReply)(nil),           // 9: ordex.meta.RecallReply
-	(*WeakLock)(nil),              // 10: ordex.meta.WeakLock
+	(VictimOrder)(0),              // 2: ordex.meta.VictimOrder
+	(ObjectLockWaitResult)(0),     // 3: ordex.meta.ObjectLockWaitResult
+	(*ObjectLock)(nil),            // 4: ordex.meta.ObjectLock
+	(*ObjectLockGrant)(nil),       // 5: ordex.meta.ObjectLockGrant
+	(*ObjectLockTable)(nil),       // 6: ordex.meta.ObjectLockTable
+	(*ObjectLockWaitRequest)(nil), // 7: ordex.meta.ObjectLockWaitRequest
+	(*ObjectLockWaitReply)(nil),   // 8: ordex.meta.ObjectLockWaitReply
+	(*RecallRequest)(nil),         // 9: ordex.meta.RecallRequest
+	(*RecallReply)(nil),           // 10: ordex.meta.RecallReply
+	(*WeakLock)(nil),              // 11: ordex.meta.WeakLock
 }
 var file_internal_api_metapb_object_locks_proto_depIdxs = []int32{
 	1,  // 0: ordex.meta.ObjectLock.state:type_name -> ordex.meta.ObjectLockState
 	0,  // 1: ordex.meta.ObjectLock.mode:type_name -> ordex.meta.ObjectLockMode
 	0,  // 2: ordex.meta.ObjectLockGrant.mode:type_name -> ordex.meta.ObjectLockMode
-	3,  // 3: ordex.meta.ObjectLockTable.locks:type_name -> ordex.meta.ObjectLock
-	4,  // 4: ordex.meta.ObjectLockTable.grants:type_name -> ordex.meta.ObjectLockGrant
-	10, // 5: ordex.meta.ObjectLockWaitRequest.held_locks:type_name -> ordex.meta.WeakLock
-	2,  // 6: ordex.meta.ObjectLockWaitReply.result:type_name -> ordex.meta.ObjectLockWaitResult
-	3,  // 7: ordex.meta.RecallRequest.lock:type_name -> ordex.meta.ObjectLock
-	10, // 8: ordex.meta.RecallReply.locks:type_name -> ordex.meta.WeakLock
-	0,  // 9: ordex.meta.WeakLock.mode:type_name -> ordex.meta.ObjectLockMode
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	4,  // 3: ordex.meta.ObjectLockTable.locks:type_name -> ordex.meta.ObjectLock
+	5,  // 4: ordex.meta.ObjectLockTable.grants:type_name -> ordex.meta.ObjectLockGrant
+	11, // 5: ordex.meta.ObjectLockWaitRequest.held_locks:type_name -> ordex.meta.WeakLock
+	2,  // 6: ordex.meta.ObjectLockWaitRequest.victim_order:type_name -> ordex.meta.VictimOrder
+	3,  // 7: ordex.meta.ObjectLockWaitReply.result:type_name -> ordex.meta.ObjectLockWaitResult
+	4,  // 8: ordex.meta.RecallRequest.lock:type_name -> ordex.meta.ObjectLock
+	11, // 9: ordex.meta.RecallReply.locks:type_name -> ordex.meta.WeakLock
+	0,  // 10: ordex.meta.WeakLock.mode:type_name -> ordex.meta.ObjectLockMode
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_object_locks_proto_init() }
@@ -936,7 +1002,7 @@ func file_internal_api_metapb_object_locks_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_metapb_object_locks_proto_rawDesc), len(file_internal_api_metapb_object_locks_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,

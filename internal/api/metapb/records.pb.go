@@ -86,6 +86,8 @@ const (
 	// The weak lock that the gateway granted at the timestamp in version was not revoked. JoinWeakLockID gives id.
 	// The commit counts as a write of a sequence that it has locked.
 	PreconditionKind_PRECONDITION_KIND_WEAK_LOCK PreconditionKind = 4
+	// As TABLE, for a transaction that has only locked rows of the table. From cluster version 5 on.
+	PreconditionKind_PRECONDITION_KIND_LOCKED_TABLE PreconditionKind = 5
 	// id owns the slot of a standby, whose progress is below version. The commit raises it to that. This precondition must be the first.
 	PreconditionKind_PRECONDITION_KIND_STANDBY_OWNER PreconditionKind = 30
 )
@@ -98,6 +100,7 @@ var (
 		2:  "PRECONDITION_KIND_SEQUENCE",
 		3:  "PRECONDITION_KIND_ADVISORY_OWNER",
 		4:  "PRECONDITION_KIND_WEAK_LOCK",
+		5:  "PRECONDITION_KIND_LOCKED_TABLE",
 		30: "PRECONDITION_KIND_STANDBY_OWNER",
 	}
 	PreconditionKind_value = map[string]int32{
@@ -106,6 +109,7 @@ var (
 		"PRECONDITION_KIND_SEQUENCE":       2,
 		"PRECONDITION_KIND_ADVISORY_OWNER": 3,
 		"PRECONDITION_KIND_WEAK_LOCK":      4,
+		"PRECONDITION_KIND_LOCKED_TABLE":   5,
 		"PRECONDITION_KIND_STANDBY_OWNER":  30,
 	}
 )
@@ -513,9 +517,11 @@ type Table struct {
 	// implicit_names has those of the row type and of the sequences of columns. Entries from older builds lack them, and may share them.
 	ImplicitNames []string `protobuf:"bytes,9,rep,name=implicit_names,json=implicitNames,proto3" json:"implicit_names,omitempty"`
 	// is_unverified closes the table until a recovery has compared its indexes with its rows. Only meta changes it.
-	IsUnverified  bool `protobuf:"varint,80,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUnverified bool `protobuf:"varint,80,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
+	// oldest_lockable_version, unless it or oldest_writable_version is 0, replaces that for PRECONDITION_KIND_LOCKED_TABLE. From cluster version 5 on.
+	OldestLockableVersion uint64 `protobuf:"varint,81,opt,name=oldest_lockable_version,json=oldestLockableVersion,proto3" json:"oldest_lockable_version,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -616,6 +622,13 @@ func (x *Table) GetIsUnverified() bool {
 		return x.IsUnverified
 	}
 	return false
+}
+
+func (x *Table) GetOldestLockableVersion() uint64 {
+	if x != nil {
+		return x.OldestLockableVersion
+	}
+	return 0
 }
 
 // WriteBarrier tells the writers of a table to wait for its lock, which a schema change holds. Other transactions that began
@@ -1666,7 +1679,7 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\breplaced\x18\a \x01(\bR\breplaced\"+\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xf2\x02\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xaa\x03\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1679,7 +1692,8 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"\tis_object\x18\a \x01(\bR\bisObject\x12=\n" +
 	"\rwrite_barrier\x18\b \x01(\v2\x18.ordex.meta.WriteBarrierR\fwriteBarrier\x12%\n" +
 	"\x0eimplicit_names\x18\t \x03(\tR\rimplicitNames\x12#\n" +
-	"\ris_unverified\x18P \x01(\bR\fisUnverified\"\xa8\x01\n" +
+	"\ris_unverified\x18P \x01(\bR\fisUnverified\x126\n" +
+	"\x17oldest_lockable_version\x18Q \x01(\x04R\x15oldestLockableVersion\"\xa8\x01\n" +
 	"\fWriteBarrier\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12%\n" +
@@ -1771,13 +1785,14 @@ const file_internal_api_metapb_records_proto_rawDesc = "" +
 	"Membership\x12\x15\n" +
 	"\x11MEMBERSHIP_ACTIVE\x10\x00\x12\x1e\n" +
 	"\x1aMEMBERSHIP_DECOMMISSIONING\x10\x01\x12\x16\n" +
-	"\x12MEMBERSHIP_REMOVED\x10\x02*\xde\x01\n" +
+	"\x12MEMBERSHIP_REMOVED\x10\x02*\x82\x02\n" +
 	"\x10PreconditionKind\x12!\n" +
 	"\x1dPRECONDITION_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17PRECONDITION_KIND_TABLE\x10\x01\x12\x1e\n" +
 	"\x1aPRECONDITION_KIND_SEQUENCE\x10\x02\x12$\n" +
 	" PRECONDITION_KIND_ADVISORY_OWNER\x10\x03\x12\x1f\n" +
-	"\x1bPRECONDITION_KIND_WEAK_LOCK\x10\x04\x12#\n" +
+	"\x1bPRECONDITION_KIND_WEAK_LOCK\x10\x04\x12\"\n" +
+	"\x1ePRECONDITION_KIND_LOCKED_TABLE\x10\x05\x12#\n" +
 	"\x1fPRECONDITION_KIND_STANDBY_OWNER\x10\x1e*\xe5\x02\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +

@@ -86,7 +86,10 @@ func chooseVictim(cycle []edge) (*waiter, metapb.LockWaitResult) {
 			return member.waiter, metapb.LockWaitResult_LOCK_WAIT_RESULT_RESTART
 		}
 	}
-	index := slices.IndexFunc(cycle, func(member edge) bool { return member.external == nil || !member.external.IsLastVictim })
+	index := slices.IndexFunc(cycle, func(member edge) bool { return member.external != nil && member.external.IsFirstVictim })
+	if index < 0 {
+		index = slices.IndexFunc(cycle, func(member edge) bool { return member.external == nil || !member.external.IsLastVictim })
+	}
 	return cycle[max(index, 0)].waiter, metapb.LockWaitResult_LOCK_WAIT_RESULT_DEADLOCK
 }
 

@@ -13,8 +13,8 @@ import (
 type ExternalWait struct {
 	OwnerID, TransactionID uint64
 	StartTime              int64
-	// IsLastVictim prefers any other member of a cycle as its victim.
-	IsLastVictim bool
+	// IsLastVictim prefers any other member of a cycle as its victim. IsFirstVictim overrides it, for a wait that can end without an error.
+	IsLastVictim, IsFirstVictim bool
 	// WeakHolderIDs has the holders that gateways have reported in the recall that began at RecallTime.
 	WeakHolderIDs []uint64
 	RecallTime    time.Time

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"fmt"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
@@ -23,9 +22,9 @@ func (m *Machine) CheckPreconditions(preconditions []*metapb.Precondition) *meta
 // checkPrecondition returns why commit is refused, or nil.
 func (s *state) checkPrecondition(precondition *metapb.Precondition, commit *metapb.Commit) *refusal {
 	switch id, version := precondition.Id, precondition.Version; precondition.Kind {
-	case metapb.PreconditionKind_PRECONDITION_KIND_TABLE:
+	case metapb.PreconditionKind_PRECONDITION_KIND_TABLE, metapb.PreconditionKind_PRECONDITION_KIND_LOCKED_TABLE:
 		table := s.view.Catalog.GetTable(uint32(id))
-		if table == nil || version > table.Version || version < cmp.Or(table.OldestWritableVersion, table.Version) || isRefusedByWriteBarrier(table, commit.Transaction) {
+		if table == nil || version > table.Version || version < table.GetOldestAcceptedVersion(precondition.Kind) || isRefusedByWriteBarrier(table, commit.Transaction) {
 			return &refusal{metapb.Outcome_OUTCOME_TABLE_CHANGED, table.GetName()}
 		}
 	case metapb.PreconditionKind_PRECONDITION_KIND_SEQUENCE:
@@ -68,7 +67,7 @@ func (s *state) recordWrites(preconditions []*metapb.Precondition) {
 			slot := s.findStandbySlot()
 			slot.Progress = precondition.Version
 			slot.Revision++
-		case metapb.PreconditionKind_PRECONDITION_KIND_TABLE, metapb.PreconditionKind_PRECONDITION_KIND_SEQUENCE:
+		case metapb.PreconditionKind_PRECONDITION_KIND_TABLE, metapb.PreconditionKind_PRECONDITION_KIND_LOCKED_TABLE, metapb.PreconditionKind_PRECONDITION_KIND_SEQUENCE:
 			s.lastWrites[uint32(precondition.Id)] = s.view.Timestamp
 		case metapb.PreconditionKind_PRECONDITION_KIND_WEAK_LOCK:
 			// The sequence of a column has no entry.

@@ -1,7 +1,6 @@
 package transaction
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -33,11 +32,11 @@ func (t *Transaction) ForgetStatementTables() {
 // lack the transaction's writes.
 func (t *Transaction) CheckTableVersions() error {
 	for _, used := range t.preconditions {
-		if used.Kind != metapb.PreconditionKind_PRECONDITION_KIND_TABLE {
+		if used.Kind != metapb.PreconditionKind_PRECONDITION_KIND_TABLE && used.Kind != metapb.PreconditionKind_PRECONDITION_KIND_LOCKED_TABLE {
 			continue
 		}
 		table := t.reader.Snapshot().Catalog.GetTable(uint32(used.Id))
-		isOutdated := table == nil || used.Version < cmp.Or(table.OldestWritableVersion, table.Version)
+		isOutdated := table == nil || used.Version < table.GetOldestAcceptedVersion(used.Kind)
 		if isOutdated && len(t.groups.listPositions())+len(t.deferred.writes) > 0 {
 			return errTableChanged
 		}

@@ -18,6 +18,8 @@ type Table struct {
 	Version uint64 `json:"-"`
 	// OldestWritableVersion is the oldest version whose writers may still commit, or 0 for Version.
 	OldestWritableVersion uint64 `json:"-"`
+	// OldestLockableVersion, unless 0, replaces it for a transaction that has only locked rows.
+	OldestLockableVersion uint64 `json:"-"`
 	// IsUnverified means that the indexes may differ from the rows, until a recovery has finished.
 	IsUnverified bool `json:"-"`
 	// Name is without the schema. GetKey gives the name by which a Catalog finds the table.

@@ -127,6 +127,9 @@ func (m *Manager) DecodeCatalog(source *feed.Catalog) (*catalog.Catalog, error) 
 			}
 			if table, isTable := entry.(*catalog.Table); isTable {
 				table.OldestWritableVersion, table.IsUnverified = stored.OldestWritableVersion, stored.IsUnverified
+				if stored.OldestWritableVersion != 0 {
+					table.OldestLockableVersion = stored.OldestLockableVersion
+				}
 			}
 		}
 		entries = append(entries, entry)
@@ -265,6 +268,7 @@ func NewTableChange(previous, next *catalog.Table, keepsWriters bool) (*metapb.T
 	change.Table.ImplicitNames = catalog.ListImplicitNames(next)
 	if keepsWriters && previous != nil {
 		change.Table.OldestWritableVersion = cmp.Or(previous.OldestWritableVersion, previous.Version)
+		change.Table.OldestLockableVersion = previous.OldestLockableVersion
 	}
 	for _, index := range next.Indexes {
 		stored := &metapb.Index{Id: index.ID}

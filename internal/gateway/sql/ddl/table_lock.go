@@ -10,6 +10,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/objectlock"
 )
@@ -198,7 +199,17 @@ func (s *statement) lockChangedTables() error {
 
 // waitForRemainingWriters precedes the commit. It locks the parents of new foreign keys that no statement has read.
 func (t *Transaction) waitForRemainingWriters(ctx context.Context) error {
-	return t.host.LockObjects(ctx, metapb.ModeSchemaChange, t.listUnlockedTables(func(change *pendingChange) bool { return !change.keepsWriters })...)
+	tableIDs := t.listUnlockedTables(func(change *pendingChange) bool { return !change.keepsWriters })
+	if t.manager.client.Node.GetClusterVersion() < version.Correctness ||
+		slices.ContainsFunc(tableIDs, func(id uint32) bool { return !t.changes[id].isOnlyReferenced || !t.changes[id].isUnprotected() }) {
+		return t.host.LockObjects(ctx, metapb.ModeSchemaChange, tableIDs...)
+	}
+	// A new reference need not wait for a transaction that has only locked rows. But with a fixed snapshot that could then not go on to write them.
+	admitsRowLocks, err := t.host.LockParents(ctx, tableIDs...)
+	for _, id := range tableIDs {
+		t.changes[id].keepsRowLocks = admitsRowLocks
+	}
+	return err
 }
 
 // declareWrites names the changed tables whose rows the transaction has written, so that a migration that copied one

@@ -27,6 +27,8 @@ type Host interface {
 	SequenceAssigner
 	// DelayWriters makes the writers of tables wait, except those for which a later LockObjects waits.
 	DelayWriters(ctx context.Context, tableIDs ...uint32) error
+	// LockParents is LockObjects with ModeSchemaChange. If that wait is part of a deadlock, it waits only for the writers, and reports admitsRowLocks.
+	LockParents(ctx context.Context, tableIDs ...uint32) (admitsRowLocks bool, err error)
 	// GetReader returns the reader at the transaction's snapshot.
 	GetReader() *kv.Reader
 	// GetWrites returns the transaction's writes, which it begins if there are none.
@@ -99,6 +101,8 @@ type pendingChange struct {
 	hasWritesOfEarlierIdentity bool
 	// isOnlyReferenced reports that the table would keep its writers, but for the new foreign keys that refer to it.
 	isOnlyReferenced bool
+	// keepsRowLocks reports that the commit does not wait for the transactions that have only locked rows of such a table.
+	keepsRowLocks bool
 	// scanTimestamp is the oldest snapshot on whose rows the change relies, or 0. lockTimestamp follows the table's write
 	// barrier, or is 0 without a lock. The commit is refused if another transaction has written the table after either.
 	scanTimestamp, lockTimestamp uint64
@@ -297,6 +301,10 @@ func (t *Transaction) buildChange() (*metapb.CatalogChange, error) {
 		tableChange, err := NewTableChange(pending.committed, t.markRewrite(pending), pending.keepsWriters)
 		if err != nil {
 			return nil, err
+		}
+		if next := tableChange.Table; pending.keepsRowLocks {
+			previous := pending.committed
+			next.OldestWritableVersion, next.OldestLockableVersion = next.Version, cmp.Or(previous.OldestLockableVersion, previous.OldestWritableVersion, previous.Version)
 		}
 		tableChange.ScanTimestamp = min(cmp.Or(pending.scanTimestamp, pending.lockTimestamp), cmp.Or(pending.lockTimestamp, pending.scanTimestamp))
 		tableChange.RequiresNoWrites = tableChange.ScanTimestamp != 0

@@ -1,12 +1,16 @@
 package objectlock
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 )
 
@@ -29,6 +33,8 @@ type Request struct {
 	// IsYielding applies to a strong Mode that only serves to avoid deadlocks. While the holder waits for another lock, those for which
 	// it waits may pass this one. IsHeld ignores it.
 	IsYielding bool
+	// VictimOrder applies to deadlocks. With VICTIM_ORDER_FIRST, the holder is expected to go on after one, and keeps its yielding locks.
+	VictimOrder metapb.VictimOrder
 	// Timeout, unless 0, bounds the wait.
 	Timeout time.Duration
 }
@@ -50,7 +56,10 @@ func (h *Holder) Acquire(ctx context.Context, request Request) error {
 	}
 	a := &acquisition{Request: request, holder: h, owner: h.owner.Load(), ctx: ctx, lock: lock}
 	err := a.run()
-	if a.hasYielded {
+	if a.hasYielded && request.VictimOrder == metapb.VictimOrder_VICTIM_ORDER_FIRST && sqlerror.HasCode(err, pgerrcode.DeadlockDetected) {
+		a.VictimOrder = metapb.VictimOrder_VICTIM_ORDER_LAST
+		err = cmp.Or(a.endYield(nil), err)
+	} else if a.hasYielded {
 		err = a.endYield(err)
 	}
 	if a.endWait != nil {
@@ -146,7 +155,7 @@ func (a *acquisition) changeState(state metapb.ObjectLockState) (isGranted bool,
 func (a *acquisition) waitUntilReady(drainTimeout time.Duration) error {
 	request := &metapb.ObjectLockWaitRequest{
 		OwnerId: a.lock.OwnerId, Number: a.lock.Number, TransactionId: a.holder.getTransactionID(), QueuedTimestamp: a.timestamp,
-		HeldLocks: a.holder.describeLocks(isAnyLock),
+		HeldLocks: a.holder.describeLocks(isAnyLock), VictimOrder: a.VictimOrder,
 	}
 	for deadline := time.Now().Add(drainTimeout); ; request.MayBlock, request.HeldLocks = true, nil {
 		// The wait joins the search for deadlocks only after the yield. This call already moves it ahead of the requests that the holder blocks.

@@ -3,7 +3,10 @@ package transaction
 import (
 	"context"
 
+	"github.com/jackc/pgerrcode"
+
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/objectlock"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
@@ -35,6 +38,15 @@ func (t *Transaction) LockObjects(ctx context.Context, mode metapb.ObjectLockMod
 // DelayWriters implements ddl.Host.
 func (t *Transaction) DelayWriters(ctx context.Context, tableIDs ...uint32) error {
 	return t.acquireLocks(ctx, objectlock.Request{ObjectIDs: tableIDs, Mode: metapb.ModeShareRowExclusive, IsYielding: true})
+}
+
+// LockParents implements ddl.Host.
+func (t *Transaction) LockParents(ctx context.Context, tableIDs ...uint32) (admitsRowLocks bool, err error) {
+	err = t.acquireLocks(ctx, objectlock.Request{ObjectIDs: tableIDs, Mode: metapb.ModeSchemaChange, VictimOrder: metapb.VictimOrder_VICTIM_ORDER_FIRST})
+	if !sqlerror.HasCode(err, pgerrcode.DeadlockDetected) {
+		return false, err
+	}
+	return true, t.acquireLocks(ctx, objectlock.Request{ObjectIDs: tableIDs, Mode: metapb.ModeShareRowExclusive, VictimOrder: metapb.VictimOrder_VICTIM_ORDER_LAST})
 }
 
 func (t *Transaction) acquireLocks(ctx context.Context, request objectlock.Request) error {

@@ -60,6 +60,7 @@ func TestConcurrentSchemaChanges(t *testing.T) {
 		"a new child locks its parent only for a read":    testNewChildLocksParent,
 		"a locked table stops its parent's writers":       testParentWriterWaitsForLockedChild,
 		"a user of a new parent may go on to write it":    testParentUserPassesWaitingMigration,
+		"a new reference passes a deadlocked row lock":    testCommitPassesRowLockOfParent,
 		"the first statement locks a new child's parent":  testFirstStatementLocksParent,
 		"a later reference tolerates the parent's writes": testLaterReferenceToleratesWrites,
 		"a key check leaves the transaction's catalog":    testKeyCheckKeepsCatalog,
@@ -217,6 +218,31 @@ func testParentUserPassesWaitingMigration(c clientPair) {
 			c.waitForWaiters(2)
 			c.first.MustRun(test.ending)
 		})
+	}
+}
+
+// The second client locks a row of the parent, and then waits for the migration, whose commit would wait for that lock.
+func testCommitPassesRowLockOfParent(c clientPair) {
+	const lockParent, referenceParent = "BEGIN; SELECT FROM parents WHERE id = 2 FOR UPDATE", "BEGIN; INSERT INTO children VALUES (1)"
+	for _, test := range []struct{ migration, use, write, expected, laterWrite, laterExpected string }{
+		{"", referenceParent, "INSERT INTO notes VALUES (1)", "INSERT 0 1", "COMMIT", "COMMIT"},
+		{"", referenceParent, "INSERT INTO notes VALUES (7)", "ERROR 23503", "ROLLBACK", "ROLLBACK"},
+		{"; LOCK TABLE parents IN SHARE MODE", lockParent, "UPDATE parents SET id = 2 WHERE id = 2", "UPDATE 1", "COMMIT", "COMMIT"},
+		{"; LOCK TABLE parents IN SHARE MODE", lockParent, "DELETE FROM parents WHERE id = 2", "ERROR 23503", "ROLLBACK", "ROLLBACK"},
+		{"; UPDATE items SET amount = 1", lockParent, "UPDATE items SET amount = 2", "UPDATE 1", "DELETE FROM parents WHERE id = 2", "ERROR 23503"},
+		// This snapshot lacks the key, so its deletion would leave an orphan.
+		{"; SELECT FROM items FOR UPDATE", beginFixedSnapshot + "SELECT FROM parents FOR UPDATE", "UPDATE items SET amount = 2", "UPDATE 1",
+			"DELETE FROM parents WHERE id = 2; COMMIT", "ERROR 40001"},
+	} {
+		c.first.MustRun("DROP TABLE IF EXISTS notes; " + createFamily + "; CREATE TABLE notes (parent_id int); INSERT INTO notes VALUES (2); " + createItems)
+		c.first.MustRun("BEGIN; ALTER TABLE notes ADD FOREIGN KEY (parent_id) REFERENCES parents NOT VALID" + test.migration)
+		c.second.MustRun(test.use)
+		c.expectAfterWait(c.second, test.write, test.expected, func() { c.first.MustRun("COMMIT") })
+		// A later version that keeps the writers keeps the row locks too.
+		c.first.MustRun("ANALYZE parents")
+		c.second.Expect(test.laterWrite, test.laterExpected)
+		c.second.MustRun("ROLLBACK")
+		c.first.Expect("SELECT count(*) FROM notes WHERE parent_id NOT IN (SELECT id FROM parents)", "0")
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
@@ -109,8 +110,12 @@ func (t *Transaction) UseTable(ctx context.Context, table *catalog.Table, use Ta
 		t.lockedTableIDs = appendUnique(t.lockedTableIDs, table.ID)
 	}
 	t.effects.written.tables = appendUnique(t.effects.written.tables, table)
-	if !t.HasChangedTable(table) {
+	switch {
+	case t.HasChangedTable(table):
+	case isWritten || t.services.Client.Node.GetClusterVersion() < version.Correctness:
 		t.GetWrites().UseTable(table.ID, table.Version)
+	default:
+		t.GetWrites().Require(metapb.PreconditionKind_PRECONDITION_KIND_LOCKED_TABLE, uint64(table.ID), table.Version)
 	}
 	return nil
 }
