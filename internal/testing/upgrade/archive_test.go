@@ -65,12 +65,47 @@ func TestArchiveOfVersion4IsRestoredAndFollowed(t *testing.T) {
 }
 
 func TestStandbyOfVersion4WaitsAtNewTableProperties(t *testing.T) {
+	client := promoteUpgradedStandby(t, `CREATE TABLE items (id int, name text, PRIMARY KEY (id) INCLUDE (name));
+		CREATE TABLE prices (id int); ALTER TABLE prices SET (read_only = on)`)
+	client.Expect("SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'items_pkey'", "PRIMARY KEY (id) INCLUDE (name)")
+	client.Expect("INSERT INTO prices VALUES (1)", "ERROR 25006")
+}
+
+const (
+	createPublicationSQL = "CREATE TABLE users (id int PRIMARY KEY, secret text); CREATE PUBLICATION shop FOR TABLE users (id) WITH (publish_new_columns)"
+	createSequenceSQL    = "CREATE SEQUENCE invoices; ALTER SEQUENCE invoices SET (read_only)"
+)
+
+func TestStandbyOfVersion4WaitsAtNewObjectProperties(t *testing.T) {
+	client := promoteUpgradedStandby(t, createPublicationSQL+";"+createSequenceSQL)
+	client.Expect("SELECT attnames FROM pg_publication_tables", "{id}")
+	client.Expect("SELECT nextval('invoices')", "ERROR 25006")
+	client.Expect("DROP PUBLICATION shop; DROP SEQUENCE invoices; SELECT count(*) FROM users", "DROP PUBLICATION\nDROP SEQUENCE\n0")
+}
+
+func TestRestoreOfVersion4RefusesNewObjectProperties(t *testing.T) {
+	target := startReleasedCluster(t, clustertest.Version4Commit)
+	for _, statements := range []string{createPublicationSQL, createSequenceSQL} {
+		source := sqltest.StartCluster(t)
+		sqltest.Connect(t, source.DSNs[0]).MustRun(statements)
+		for _, flag := range []string{"--continuous=false", "--continuous"} {
+			location := filepath.Join(t.TempDir(), "backup")
+			runCommand(t, source.DataDirectory, target.newBinary, "backup", "--dsn", source.DSNs[0], "--to", location, flag)
+			output, err := exec.CommandContext(t.Context(), target.newBinary, "restore", "--dsn", target.DSNs[0], "--from", location).CombinedOutput()
+			require.Error(t, err, "%s", output)
+			require.Contains(t, string(output), "format version")
+		}
+		source.Kill()
+	}
+}
+
+// promoteUpgradedStandby runs statements on a primary whose standby of release 0.4 must stop at them. It returns a client of the upgraded and promoted standby.
+func promoteUpgradedStandby(t *testing.T, statements string) *sqltest.Client {
 	standby, primary := startReleasedCluster(t, clustertest.Version4Commit), sqltest.StartCluster(t)
 	location := filepath.Join(t.TempDir(), "archive")
 	runCommand(t, primary.DataDirectory, standby.newBinary, "backup", "--dsn", primary.DSNs[0], "--to", location, "--continuous")
 	runCommand(t, standby.DataDirectory, standby.newBinary, "restore", "--dsn", standby.DSNs[0], "--from", location, "--follow")
-	sqltest.Connect(t, primary.DSNs[0]).MustRun(`CREATE TABLE items (id int, name text, PRIMARY KEY (id) INCLUDE (name));
-		CREATE TABLE prices (id int); ALTER TABLE prices SET (read_only = on)`)
+	sqltest.Connect(t, primary.DSNs[0]).MustRun(statements)
 	waitForWarning := func(text string) {
 		require.Eventually(t, func() bool {
 			output, _ := exec.CommandContext(t.Context(), standby.newBinary, "admin", "status", "--data-dir", standby.DataDirectory).CombinedOutput()
@@ -78,6 +113,7 @@ func TestStandbyOfVersion4WaitsAtNewTableProperties(t *testing.T) {
 		}, 2*time.Minute, 100*time.Millisecond, "the status lacks %q", text)
 	}
 	waitForWarning("does not have format version")
+	sqltest.Connect(t, standby.DSNs[0]).Expect("SELECT count(*) FROM pg_tables WHERE schemaname = 'public'", "0")
 	standby.KillProcesses()
 	replaceBinary(standby.newBinary, standby.GetProcesses()...)
 	for _, process := range standby.GetProcesses() {
@@ -89,9 +125,7 @@ func TestStandbyOfVersion4WaitsAtNewTableProperties(t *testing.T) {
 	}, 2*time.Minute, 100*time.Millisecond, "admin upgrade fails")
 	runCommand(t, standby.DataDirectory, standby.newBinary, "admin", "promote", "--data-dir", ".")
 	standby.waitUntilHealthy()
-	client := sqltest.Connect(t, standby.DSNs[0])
-	client.Expect("SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'items_pkey'", "PRIMARY KEY (id) INCLUDE (name)")
-	client.Expect("INSERT INTO prices VALUES (1)", "ERROR 25006")
+	return sqltest.Connect(t, standby.DSNs[0])
 }
 
 func TestPrimaryKeyWithIncludeStaysReadableByVersion4(t *testing.T) {

@@ -41,7 +41,7 @@ func (t *Table) EncodeDescriptor() ([]byte, error) {
 	return verifyDescriptor(t, append([]byte{version}, body...))
 }
 
-// NeedsClusterVersion5 reports whether t has a field that release 0.4 does not know.
+// NeedsClusterVersion5 implements Entry.
 func (t *Table) NeedsClusterVersion5() bool {
 	return t.IsReadOnly || slices.ContainsFunc(t.Indexes, func(index *Index) bool { return index != nil && len(index.PrimaryIncludeColumns) > 0 })
 }

@@ -18,6 +18,8 @@ type Entry interface {
 	GetKey() string
 	GetProperties() *Properties
 	EncodeDescriptor() ([]byte, error)
+	// NeedsClusterVersion5 reports whether the entry has a field that release 0.4 does not know.
+	NeedsClusterVersion5() bool
 	// VisitReferences passes each field that holds the ID of another entry, which may be 0 for none.
 	VisitReferences(visit func(id *uint32))
 }

@@ -14,6 +14,8 @@ const (
 	objectFormatVersion = 128
 	// boundViewFormatVersion is that of a view whose query is not plain SQL.
 	boundViewFormatVersion = 129
+	// latestObjectFormatVersion marks an object with fields that release 0.4 would ignore, so that its standbys and restores refuse it.
+	latestObjectFormatVersion = 130
 )
 
 // The IDs of built-in objects are above any that the counter gives.
@@ -117,6 +119,8 @@ func (o *Object) EncodeDescriptor() ([]byte, error) {
 		o = convertToTextFormat(o)
 	} else if o.View != nil {
 		version = boundViewFormatVersion
+	} else if o.NeedsClusterVersion5() {
+		version = latestObjectFormatVersion
 	}
 	body, err := json.Marshal(o)
 	if err != nil {
@@ -125,9 +129,19 @@ func (o *Object) EncodeDescriptor() ([]byte, error) {
 	return verifyDescriptor(o, append([]byte{version}, body...))
 }
 
+// NeedsClusterVersion5 implements Entry.
+func (o *Object) NeedsClusterVersion5() bool {
+	return o.IsReadOnly || o.Publication != nil && o.Publication.HasNewColumns
+}
+
+// HasLatestObjectFormat reports whether descriptor is that of an object that NeedsClusterVersion5.
+func HasLatestObjectFormat(descriptor []byte) bool {
+	return len(descriptor) > 0 && descriptor[0] == latestObjectFormatVersion
+}
+
 func decodeObject(id uint32, version uint64, descriptor []byte) (*Object, error) {
-	if descriptor[0] > boundViewFormatVersion {
-		return nil, fmt.Errorf("descriptor of object %d has format version %d, expected at most %d", id, descriptor[0], boundViewFormatVersion)
+	if descriptor[0] > latestObjectFormatVersion {
+		return nil, fmt.Errorf("descriptor of object %d has format version %d, expected at most %d", id, descriptor[0], latestObjectFormatVersion)
 	}
 	object := &Object{ID: id, Version: version}
 	if err := json.Unmarshal(descriptor[1:], object); err != nil {

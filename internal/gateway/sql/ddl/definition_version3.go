@@ -24,10 +24,10 @@ func (m *Manager) ChooseFormat(entry catalog.Entry) {
 	entry.GetProperties().HasTextFormat = !m.storesBoundDefinitions()
 }
 
-// CheckRestoredFormat refuses a descriptor of version 4 at version 3, whose format would lose its references, and one that CheckTableFormat refuses.
+// CheckRestoredFormat refuses a descriptor of version 4 at version 3, whose format would lose its references, and one that CheckEntryFormat refuses.
 func (m *Manager) CheckRestoredFormat(entry catalog.Entry) error {
-	if table, isTable := entry.(*catalog.Table); isTable && table.NeedsClusterVersion5() {
-		return m.CheckTableFormat(table)
+	if entry.NeedsClusterVersion5() {
+		return m.CheckEntryFormat(entry)
 	}
 	if entry.GetProperties().HasTextFormat || catalog.IsBuiltIn(entry.GetID()) || m.storesBoundDefinitions() {
 		return nil

@@ -57,10 +57,10 @@ func (s *statement) changeSequenceOptions(node *pg.AlterTableStmt) error {
 	return s.checkVersion5("a read-only sequence")
 }
 
-// CheckTableFormat refuses a table of another cluster whose descriptor a gateway of release 0.4 in this one could not load.
-func (m *Manager) CheckTableFormat(table *catalog.Table) error {
-	if table.NeedsClusterVersion5() && m.client.Node.GetClusterVersion() < version.Correctness {
-		return newVersionError("the definition of "+catalog.DescribeEntry(table), version.Correctness)
+// CheckEntryFormat refuses an entry of another cluster whose descriptor a gateway of release 0.4 in this one could not load.
+func (m *Manager) CheckEntryFormat(entry catalog.Entry) error {
+	if entry.NeedsClusterVersion5() && m.client.Node.GetClusterVersion() < version.Correctness {
+		return newVersionError("the definition of "+catalog.DescribeEntry(entry), version.Correctness)
 	}
 	return nil
 }

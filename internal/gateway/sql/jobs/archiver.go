@@ -200,6 +200,9 @@ func (a *archiver) writeLogFile(ctx context.Context) (*continuous.LogFile, error
 	if err := steps.Wait(); err != nil {
 		return nil, err
 	}
+	for _, edit := range interval.CatalogEdits {
+		unmarkNewObjects(edit)
+	}
 	previousCounters := a.counters
 	a.counters, interval.GroupIds, interval.Publications = maps.Clone(interval.Counters), nil, nil
 	maps.DeleteFunc(interval.Counters, func(name string, value uint64) bool { return previousCounters[name] == value })

@@ -138,6 +138,7 @@ func (a *archiver) takeBase(ctx context.Context, base *continuous.Base) error {
 			return err
 		}
 		base.Time, base.Counters, base.Catalog = present.EndTime, present.Counters, entries.Encode()
+		unmarkNewObjects(base.Catalog)
 		base.Progress.ElapsedTime = time.Since(a.originTime).Microseconds()
 		description := &bulkpb.Manifest{}
 		_, indexIDs, err := describeEntries(schema, description, newCounterReader(base.Counters))

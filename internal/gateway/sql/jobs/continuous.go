@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -70,7 +71,7 @@ func (m *Manager) StartArchiving(ctx context.Context, location string, retention
 		}
 		return BackupSummary{}, err
 	}
-	tableCount := len(new(feed.Catalog).Edit(base.Catalog).ListTables())
+	tableCount := len(slices.DeleteFunc(new(feed.Catalog).Edit(base.Catalog).ListTables(), isArchivedObject))
 	return BackupSummary{Name: continuous.FormatTime(base.Time), TableCount: tableCount, ByteCount: backup.SumSizes(base.Export.Manifest.Extents)}, nil
 }
 

@@ -158,15 +158,14 @@ func (f *follower) buildStandbyChange(current, next *feed.Catalog) (change *meta
 func (f *follower) convertPrimaryEntry(entry *metapb.Table, version uint64) (*metapb.Table, error) {
 	entry = proto.CloneOf(entry)
 	entry.Version, entry.OldestWritableVersion, entry.WriteBarrier = version, 0, nil
-	if entry.IsObject {
-		return entry, nil
-	}
-	table, err := catalog.DecodeDescriptor(entry.Id, version, entry.Definition)
+	entry.IsObject = isArchivedObject(entry)
+	decoded, err := catalog.DecodeEntry(entry.Id, version, entry.Definition)
 	if err == nil {
-		err = f.schemas.CheckTableFormat(table)
+		err = f.schemas.CheckEntryFormat(decoded)
 	}
-	if err != nil {
-		return nil, err
+	table, isTable := decoded.(*catalog.Table)
+	if err != nil || !isTable {
+		return entry, err
 	}
 	removeUnfinishedChanges(table)
 	table.Statistics = nil
