@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -31,6 +32,7 @@ func (s *server) registerChangeLogHandlers() {
 	s.handleBlocking(metapb.MethodListSlots, newLeaderHandler(s, (*leader).listSlots))
 	s.handleBlocking(metapb.MethodReadChangeInterval, newLeaderHandler(s, (*leader).readChangeInterval))
 	s.handleBlocking(metapb.MethodGetPastState, limitConcurrency(newLeaderHandler(s, (*leader).getPastState)))
+	s.handleBlocking(metapb.MethodReportClock, newLeaderHandler(s, (*leader).reportClock))
 }
 
 // readWallTime returns microseconds since 1970.
@@ -57,6 +59,25 @@ func (l *leader) confirmPresent(ctx context.Context, readTime int64) (commitcloc
 		return present, metapb.ErrRetry
 	}
 	return present, nil
+}
+
+// reportClock answers once the log has what the report reveals, since its sender then forgets that.
+func (l *leader) reportClock(ctx context.Context, report *metapb.ReportClockRequest) (*metapb.ReportClockReply, error) {
+	if !l.history.isConfirmed.Load() {
+		// ErrRetry would make a store search for another leader, and delay its heartbeats.
+		return nil, errors.New("too few stores have confirmed the leader's history")
+	}
+	l.machine.RecordClockReport(report)
+	present, term, hasStep := l.machine.ObservePresent()
+	if hasStep {
+		// The entry after the commit carries its samples.
+		if _, err := l.confirmPresent(ctx, math.MinInt64); err != nil || l.proposeEmptyEntry(ctx) != nil {
+			return nil, metapb.ErrRetry
+		}
+	} else if report.HasForwardStep && l.logIdleTime(ctx, time.Now()) != nil {
+		return nil, metapb.ErrRetry
+	}
+	return &metapb.ReportClockReply{Term: term, Time: present.Time}, nil
 }
 
 // keepsIdleTime reports whether an idle leader logs its time.
@@ -113,6 +134,12 @@ func (l *leader) readChangeInterval(ctx context.Context, request *metapb.ChangeI
 }
 
 func (l *leader) getPastState(ctx context.Context, request *metapb.PastStateRequest) (*metapb.PastStateReply, error) {
+	// The reports of other nodes may show that the predecessor's clock has passed the time too.
+	if request.Timestamp == 0 && request.Time > l.machine.GetTermStartTime() {
+		if err := l.gateways.waitForHeartbeats(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := wait.Sleep(ctx, commitclock.GetSettlingDelay(request.Time, l.readWallTime())); err != nil {
 		return nil, err
 	}

@@ -228,6 +228,7 @@ func (s *server) serve(ctx context.Context) (err error) {
 		s.config.Ready()
 	}
 
+	go s.meta.NewClockReporter(time.Now).Run(ctx)
 	err = s.runHeartbeats(ctx)
 	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	defer cancel()

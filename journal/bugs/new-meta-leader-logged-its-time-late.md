@@ -7,4 +7,4 @@
 - **Test:** `TestStepAfterTwoRestartsOfMetaShiftsNoRead`, which was seen to fail without the fix.
 - **Cost:** At most one more empty entry for each election.
 - **Left:** A step that no surviving member has observed. An idle leader reads its clock twice a second, so it misses a step just before all members crash, and a step forward that is undone
-  between two readings. A step back also hides the times of a downtime. This is [an open bug](clock-step-before-crash-of-meta-shifts-past-read.md).
+  between two readings. A step back also hides the times of a downtime. This is [another bug](clock-step-before-crash-of-meta-shifts-past-read.md).

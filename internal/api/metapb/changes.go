@@ -10,6 +10,7 @@ const (
 	MethodListSlots          transport.Method = 233 // Empty; SlotList
 	MethodReadChangeInterval transport.Method = 234 // ChangeIntervalRequest; ChangeIntervalReply
 	MethodGetPastState       transport.Method = 235 // PastStateRequest; PastStateReply
+	MethodReportClock        transport.Method = 237 // ReportClockRequest; ReportClockReply, from cluster version 5 on
 )
 
 // The states of a slot.

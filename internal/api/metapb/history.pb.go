@@ -206,6 +206,130 @@ func (x *ClockRun) GetFirstLogNumber() uint64 {
 	return 0
 }
 
+// ReportClockRequest is what a gateway or a store knows of the clock, from cluster version 5 on.
+type ReportClockRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// leader_time is a lower bound of the clock of the leader of leader_term, continued on the sender's monotonic clock. Both are 0 before the first reply.
+	LeaderTerm uint64 `protobuf:"varint,1,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
+	LeaderTime int64  `protobuf:"varint,2,opt,name=leader_time,json=leaderTime,proto3" json:"leader_time,omitempty"`
+	// has_forward_step reports a step of the sender's own clock.
+	HasForwardStep bool `protobuf:"varint,3,opt,name=has_forward_step,json=hasForwardStep,proto3" json:"has_forward_step,omitempty"`
+	// The sender's own clock has passed repeated_period twice, since it undid a forward step that it could not report.
+	RepeatedPeriod *ClockRun `protobuf:"bytes,4,opt,name=repeated_period,json=repeatedPeriod,proto3" json:"repeated_period,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ReportClockRequest) Reset() {
+	*x = ReportClockRequest{}
+	mi := &file_internal_api_metapb_history_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportClockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportClockRequest) ProtoMessage() {}
+
+func (x *ReportClockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_history_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportClockRequest.ProtoReflect.Descriptor instead.
+func (*ReportClockRequest) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_history_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReportClockRequest) GetLeaderTerm() uint64 {
+	if x != nil {
+		return x.LeaderTerm
+	}
+	return 0
+}
+
+func (x *ReportClockRequest) GetLeaderTime() int64 {
+	if x != nil {
+		return x.LeaderTime
+	}
+	return 0
+}
+
+func (x *ReportClockRequest) GetHasForwardStep() bool {
+	if x != nil {
+		return x.HasForwardStep
+	}
+	return false
+}
+
+func (x *ReportClockRequest) GetRepeatedPeriod() *ClockRun {
+	if x != nil {
+		return x.RepeatedPeriod
+	}
+	return nil
+}
+
+type ReportClockReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportClockReply) Reset() {
+	*x = ReportClockReply{}
+	mi := &file_internal_api_metapb_history_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportClockReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportClockReply) ProtoMessage() {}
+
+func (x *ReportClockReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_history_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportClockReply.ProtoReflect.Descriptor instead.
+func (*ReportClockReply) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_history_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReportClockReply) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ReportClockReply) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
 // CatalogEdit turns one catalog into that of version.
 type CatalogEdit struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -220,7 +344,7 @@ type CatalogEdit struct {
 
 func (x *CatalogEdit) Reset() {
 	*x = CatalogEdit{}
-	mi := &file_internal_api_metapb_history_proto_msgTypes[3]
+	mi := &file_internal_api_metapb_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -232,7 +356,7 @@ func (x *CatalogEdit) String() string {
 func (*CatalogEdit) ProtoMessage() {}
 
 func (x *CatalogEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_history_proto_msgTypes[3]
+	mi := &file_internal_api_metapb_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -245,7 +369,7 @@ func (x *CatalogEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogEdit.ProtoReflect.Descriptor instead.
 func (*CatalogEdit) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_history_proto_rawDescGZIP(), []int{3}
+	return file_internal_api_metapb_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CatalogEdit) GetVersion() uint64 {
@@ -287,7 +411,7 @@ type CatalogRevision struct {
 
 func (x *CatalogRevision) Reset() {
 	*x = CatalogRevision{}
-	mi := &file_internal_api_metapb_history_proto_msgTypes[4]
+	mi := &file_internal_api_metapb_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +423,7 @@ func (x *CatalogRevision) String() string {
 func (*CatalogRevision) ProtoMessage() {}
 
 func (x *CatalogRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_history_proto_msgTypes[4]
+	mi := &file_internal_api_metapb_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +436,7 @@ func (x *CatalogRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRevision.ProtoReflect.Descriptor instead.
 func (*CatalogRevision) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_history_proto_rawDescGZIP(), []int{4}
+	return file_internal_api_metapb_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CatalogRevision) GetEdit() *CatalogEdit {
@@ -347,7 +471,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_api_metapb_history_proto_msgTypes[5]
+	mi := &file_internal_api_metapb_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +483,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_history_proto_msgTypes[5]
+	mi := &file_internal_api_metapb_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +496,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_history_proto_rawDescGZIP(), []int{5}
+	return file_internal_api_metapb_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *History) GetOldestTimestamp() uint64 {
@@ -430,7 +554,7 @@ type PastStateRequest struct {
 
 func (x *PastStateRequest) Reset() {
 	*x = PastStateRequest{}
-	mi := &file_internal_api_metapb_history_proto_msgTypes[6]
+	mi := &file_internal_api_metapb_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +566,7 @@ func (x *PastStateRequest) String() string {
 func (*PastStateRequest) ProtoMessage() {}
 
 func (x *PastStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_history_proto_msgTypes[6]
+	mi := &file_internal_api_metapb_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +579,7 @@ func (x *PastStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastStateRequest.ProtoReflect.Descriptor instead.
 func (*PastStateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_history_proto_rawDescGZIP(), []int{6}
+	return file_internal_api_metapb_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PastStateRequest) GetTimestamp() uint64 {
@@ -494,7 +618,7 @@ type PastStateReply struct {
 
 func (x *PastStateReply) Reset() {
 	*x = PastStateReply{}
-	mi := &file_internal_api_metapb_history_proto_msgTypes[7]
+	mi := &file_internal_api_metapb_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +630,7 @@ func (x *PastStateReply) String() string {
 func (*PastStateReply) ProtoMessage() {}
 
 func (x *PastStateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_history_proto_msgTypes[7]
+	mi := &file_internal_api_metapb_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +643,7 @@ func (x *PastStateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastStateReply.ProtoReflect.Descriptor instead.
 func (*PastStateReply) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_history_proto_rawDescGZIP(), []int{7}
+	return file_internal_api_metapb_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PastStateReply) GetTimestamp() uint64 {
@@ -569,7 +693,17 @@ const file_internal_api_metapb_history_proto_rawDesc = "" +
 	"\n" +
 	"start_time\x18\x01 \x01(\x03R\tstartTime\x12\x19\n" +
 	"\bend_time\x18\x02 \x01(\x03R\aendTime\x12(\n" +
-	"\x10first_log_number\x18\x03 \x01(\x04R\x0efirstLogNumber\"\xb8\x01\n" +
+	"\x10first_log_number\x18\x03 \x01(\x04R\x0efirstLogNumber\"\xbf\x01\n" +
+	"\x12ReportClockRequest\x12\x1f\n" +
+	"\vleader_term\x18\x01 \x01(\x04R\n" +
+	"leaderTerm\x12\x1f\n" +
+	"\vleader_time\x18\x02 \x01(\x03R\n" +
+	"leaderTime\x12(\n" +
+	"\x10has_forward_step\x18\x03 \x01(\bR\x0ehasForwardStep\x12=\n" +
+	"\x0frepeated_period\x18\x04 \x01(\v2\x14.ordex.meta.ClockRunR\x0erepeatedPeriod\":\n" +
+	"\x10ReportClockReply\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\"\xb8\x01\n" +
 	"\vCatalogEdit\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x06tables\x18\x02 \x03(\v2\x11.ordex.meta.TableR\x06tables\x12*\n" +
@@ -607,34 +741,37 @@ func file_internal_api_metapb_history_proto_rawDescGZIP() []byte {
 	return file_internal_api_metapb_history_proto_rawDescData
 }
 
-var file_internal_api_metapb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_api_metapb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_api_metapb_history_proto_goTypes = []any{
-	(*ClockChunk)(nil),       // 0: ordex.meta.ClockChunk
-	(*ClockSample)(nil),      // 1: ordex.meta.ClockSample
-	(*ClockRun)(nil),         // 2: ordex.meta.ClockRun
-	(*CatalogEdit)(nil),      // 3: ordex.meta.CatalogEdit
-	(*CatalogRevision)(nil),  // 4: ordex.meta.CatalogRevision
-	(*History)(nil),          // 5: ordex.meta.History
-	(*PastStateRequest)(nil), // 6: ordex.meta.PastStateRequest
-	(*PastStateReply)(nil),   // 7: ordex.meta.PastStateReply
-	(*Table)(nil),            // 8: ordex.meta.Table
-	(*DatabaseSettings)(nil), // 9: ordex.meta.DatabaseSettings
+	(*ClockChunk)(nil),         // 0: ordex.meta.ClockChunk
+	(*ClockSample)(nil),        // 1: ordex.meta.ClockSample
+	(*ClockRun)(nil),           // 2: ordex.meta.ClockRun
+	(*ReportClockRequest)(nil), // 3: ordex.meta.ReportClockRequest
+	(*ReportClockReply)(nil),   // 4: ordex.meta.ReportClockReply
+	(*CatalogEdit)(nil),        // 5: ordex.meta.CatalogEdit
+	(*CatalogRevision)(nil),    // 6: ordex.meta.CatalogRevision
+	(*History)(nil),            // 7: ordex.meta.History
+	(*PastStateRequest)(nil),   // 8: ordex.meta.PastStateRequest
+	(*PastStateReply)(nil),     // 9: ordex.meta.PastStateReply
+	(*Table)(nil),              // 10: ordex.meta.Table
+	(*DatabaseSettings)(nil),   // 11: ordex.meta.DatabaseSettings
 }
 var file_internal_api_metapb_history_proto_depIdxs = []int32{
-	8, // 0: ordex.meta.CatalogEdit.tables:type_name -> ordex.meta.Table
-	9, // 1: ordex.meta.CatalogEdit.settings:type_name -> ordex.meta.DatabaseSettings
-	3, // 2: ordex.meta.CatalogRevision.edit:type_name -> ordex.meta.CatalogEdit
-	3, // 3: ordex.meta.CatalogRevision.inverse:type_name -> ordex.meta.CatalogEdit
-	0, // 4: ordex.meta.History.clock:type_name -> ordex.meta.ClockChunk
-	4, // 5: ordex.meta.History.revisions:type_name -> ordex.meta.CatalogRevision
-	1, // 6: ordex.meta.History.proposed_samples:type_name -> ordex.meta.ClockSample
-	3, // 7: ordex.meta.PastStateReply.catalog:type_name -> ordex.meta.CatalogEdit
-	2, // 8: ordex.meta.PastStateReply.overlap:type_name -> ordex.meta.ClockRun
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: ordex.meta.ReportClockRequest.repeated_period:type_name -> ordex.meta.ClockRun
+	10, // 1: ordex.meta.CatalogEdit.tables:type_name -> ordex.meta.Table
+	11, // 2: ordex.meta.CatalogEdit.settings:type_name -> ordex.meta.DatabaseSettings
+	5,  // 3: ordex.meta.CatalogRevision.edit:type_name -> ordex.meta.CatalogEdit
+	5,  // 4: ordex.meta.CatalogRevision.inverse:type_name -> ordex.meta.CatalogEdit
+	0,  // 5: ordex.meta.History.clock:type_name -> ordex.meta.ClockChunk
+	6,  // 6: ordex.meta.History.revisions:type_name -> ordex.meta.CatalogRevision
+	1,  // 7: ordex.meta.History.proposed_samples:type_name -> ordex.meta.ClockSample
+	5,  // 8: ordex.meta.PastStateReply.catalog:type_name -> ordex.meta.CatalogEdit
+	2,  // 9: ordex.meta.PastStateReply.overlap:type_name -> ordex.meta.ClockRun
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_history_proto_init() }
@@ -649,7 +786,7 @@ func file_internal_api_metapb_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_metapb_history_proto_rawDesc), len(file_internal_api_metapb_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

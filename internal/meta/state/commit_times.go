@@ -41,6 +41,13 @@ type commitTimer struct {
 	lastEndTime  time.Time
 	// stepTimes are the times of samples that reveal a step back, for the next commit.
 	stepTimes []int64
+	// reportedTimes follow stepTimes, for the period that other nodes have reported (clock_reports.go).
+	reportedTimes []int64
+	// The present term began at termStartWallTime, which was read after termStartTime.
+	termStartWallTime int64
+	termStartTime     time.Time
+	// ambiguousEndTime is the end of the latest period that the election or a report has made ambiguous, or termStartWallTime.
+	ambiguousEndTime int64
 	// leaderClock is what the member has learned from the entries of any leader.
 	leaderClock leaderClockEstimate
 	// samplesAdded has room for one signal.
@@ -77,11 +84,11 @@ func (t *commitTimer) measure(timestamps []uint64, proposed []commitclock.Sample
 	}
 	wallTime := t.readLocked()
 	for _, timestamp := range timestamps {
-		for _, sampleTime := range t.stepTimes {
+		for _, sampleTime := range slices.Concat(t.stepTimes, t.reportedTimes) {
 			t.samples = append(t.samples, commitclock.Sample{Time: sampleTime, Timestamp: timestamp})
 		}
 		t.samples = append(t.samples, commitclock.Sample{Time: wallTime, Timestamp: timestamp})
-		t.stepTimes = nil
+		t.stepTimes, t.reportedTimes = nil, nil
 	}
 	select {
 	case t.samplesAdded <- struct{}{}:
@@ -184,7 +191,7 @@ func (m *Machine) ObservePresent() (present commitclock.Sample, term uint64, has
 	if version.Cluster(m.state.clusterVersion) < version.Correctness {
 		m.timer.stepTimes = nil
 	}
-	return present, m.state.applied.Term, len(m.timer.stepTimes) > 0
+	return present, m.state.applied.Term, len(m.timer.stepTimes)+len(m.timer.reportedTimes) > 0
 }
 
 // ListClockChunks returns the samples of the commit clock.

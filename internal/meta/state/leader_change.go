@@ -46,6 +46,7 @@ func (t *commitTimer) beginTerm(past *history) {
 	t.lastEndTime, t.stepTimes, t.samples, t.sentCount = time.Time{}, nil, nil, 0
 	now, maxIgnoredStep := time.Now(), commitclock.MaxIgnoredStep.Microseconds()
 	wallTime := t.readLocked()
+	t.termStartTime, t.termStartWallTime, t.ambiguousEndTime, t.reportedTimes = now, wallTime, wallTime, nil
 	if past.lastEntryTime == 0 {
 		return
 	}
@@ -61,7 +62,7 @@ func (t *commitTimer) beginTerm(past *history) {
 		previousClockTime = max(previousClockTime, past.lastEntryTime+IdleEntryInterval.Microseconds())
 	}
 	if previousClockTime-wallTime > maxIgnoredStep {
-		t.stepTimes = []int64{previousClockTime, wallTime}
+		t.stepTimes, t.ambiguousEndTime = []int64{previousClockTime, wallTime}, previousClockTime
 	}
 }
 

@@ -26,6 +26,7 @@ type Cluster struct {
 	Node   *transport.Node
 	Meta   *metaclient.Client
 	Mirror *metaclient.Mirror
+	Clock  *metaclient.ClockReporter
 	// UnavailableTimeout is how long a request retries without progress before it fails.
 	UnavailableTimeout time.Duration
 
@@ -53,8 +54,9 @@ func Connect(ctx context.Context, node *transport.Node, observer metaclient.Obse
 		meta.Close()
 		return nil, err
 	}
-	c := &Cluster{Node: node, Meta: meta, Mirror: mirror, UnavailableTimeout: unavailableTimeout}
+	c := &Cluster{Node: node, Meta: meta, Mirror: mirror, Clock: meta.NewClockReporter(time.Now), UnavailableTimeout: unavailableTimeout}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.Go(func() { c.Clock.Run(c.ctx) })
 	c.CallTimeout = &wait.SharedTimeout{Parent: c.ctx, Duration: unavailableTimeout}
 	c.leaderCheckTimeout = &wait.SharedTimeout{Parent: c.ctx, Duration: leaderCheckInterval}
 	c.ordinal = mirror.GatewayID()

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"sync/atomic"
-	"time"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
@@ -214,7 +213,7 @@ func (t *Transaction) GetExternalID(ctx context.Context) (uint64, error) {
 // GetStartTime returns the value of now().
 func (t *Transaction) GetStartTime() int64 {
 	if t.startTime == 0 {
-		t.startTime = datetime.ConvertFromTime(time.Now())
+		t.startTime = datetime.ConvertFromTime(t.services.Client.Clock.ReadTime())
 	}
 	return t.startTime
 }

@@ -1,11 +1,13 @@
 """docs/backup.md: a time that the clock has passed twice is refused.
 
-The cluster is idle. Its clock steps forward by 5 s, a time is noted, and all meta members are killed at once.
+The cluster is idle. Its clock steps forward by 5 s, a time is noted from the system clock, and all meta members are killed at once.
 The clock is set back, the members restart, and a row is inserted.
 Expected: a read at the noted time lacks the row, or gets 72000.
-Actual: it has the row, since no log entry has a time after the first step.
---control lets the leader log its time before the kill. The script depends on timing, and needs cc.
+Actual: it has the row, since no process of the cluster has read the clock between the two steps.
+--control takes the time from now(). The script depends on timing, and needs cc.
 """
+import datetime
+
 from harness import *
 
 # Go reads the clock through the vDSO that the auxiliary vector names, so this library replaces that entry with an image of itself.
@@ -63,9 +65,9 @@ with SteppedClockCluster(gateway_count=1, flags=["--meta-flag=--history-retentio
     for row_count in range(3):
         time.sleep(2)
         cluster.set_clock_offset(5)
-        noted_time, = writer.execute("SELECT now()::text").fetchone()
+        noted_time = datetime.datetime.fromtimestamp(time.time() + 5, datetime.UTC).isoformat()
         if IS_CONTROL:
-            time.sleep(2)
+            noted_time, = writer.execute("SELECT now()::text").fetchone()
         for name in members:
             cluster.send_signal(name, signal.SIGKILL)
         cluster.set_clock_offset(0)

@@ -1,0 +1,48 @@
+package state
+
+import (
+	"time"
+
+	"ordex.invalid/ordex.git/internal/api/commitclock"
+	"ordex.invalid/ordex.git/internal/api/metapb"
+)
+
+// maxReportAge bounds how far back a report makes times ambiguous, since all times from there to the present are refused.
+// The samples of its period thus have no gap.
+const maxReportAge = commitclock.MaxRegularGap / 2
+
+// RecordClockReport makes the next commit record the times that the clock has passed twice according to report.
+func (m *Machine) RecordClockReport(report *metapb.ReportClockRequest) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	t := &m.timer
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if report.LeaderTerm != 0 && report.LeaderTerm != m.state.applied.Term {
+		t.addReportedPeriodLocked(t.termStartWallTime, report.LeaderTime-time.Since(t.termStartTime).Microseconds())
+	}
+	if period := report.RepeatedPeriod; period != nil {
+		t.addReportedPeriodLocked(period.StartTime, period.EndTime)
+	}
+}
+
+func (t *commitTimer) addReportedPeriodLocked(startTime, endTime int64) {
+	wallTime := t.readLocked()
+	minStartTime := wallTime - maxReportAge
+	if endTime <= max(t.ambiguousEndTime, minStartTime)+commitclock.MaxIgnoredStep.Microseconds() {
+		return
+	}
+	startTime = min(max(startTime, minStartTime), wallTime)
+	if len(t.reportedTimes) > 0 {
+		startTime = min(startTime, t.reportedTimes[2])
+	}
+	// The first two samples are a run. The commit's own sample continues the third as another.
+	t.reportedTimes, t.ambiguousEndTime = []int64{max(startTime, endTime-commitclock.MaxRegularGap), endTime, startTime}, endTime
+}
+
+// GetTermStartTime returns the wall time at which the member applied the first entry of the present term.
+func (m *Machine) GetTermStartTime() int64 {
+	m.timer.mutex.Lock()
+	defer m.timer.mutex.Unlock()
+	return m.timer.termStartWallTime
+}
