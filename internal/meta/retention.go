@@ -42,13 +42,21 @@ func (c *collector) getOldestRetained(now time.Time, view *feed.View) uint64 {
 	if oldest >= c.history.getTimestampAt(now.Add(-l.config.GCDelay)) {
 		return oldest
 	}
-	for _, store := range view.Topology.ListStores() {
-		if last := l.stores.getHeartbeat(store.Id); now.Sub(last.receivedAt) < pinTimeout && !last.disk.CanFit(last.disk.CapacityBytes/retentionDiskDivisor) {
-			slog.Warn("dropping the older half of the retained history, since a disk is nearly full", "store_id", store.Id)
-			return max(oldest, (view.GCWatermark+view.Timestamp+1)/2)
-		}
+	if storeID := l.stores.findNearlyFullStore(view.Topology, now); storeID != 0 {
+		slog.Warn("dropping the older half of the retained history, since a disk is nearly full", "store_id", storeID)
+		return max(oldest, (view.GCWatermark+view.Timestamp+1)/2)
 	}
 	return oldest
+}
+
+// findNearlyFullStore returns a store that lacks the space for retained history, or 0.
+func (t *storeTracker) findNearlyFullStore(topology *feed.Topology, now time.Time) uint32 {
+	for _, store := range topology.ListStores() {
+		if last := t.getHeartbeat(store.Id); now.Sub(last.receivedAt) < pinTimeout && !last.disk.CanFit(last.disk.CapacityBytes/retentionDiskDivisor) {
+			return store.Id
+		}
+	}
+	return 0
 }
 
 // estimateHistory dates the chunks of the commit clock backward from now. Only consecutive seconds count, since any other

@@ -16,11 +16,15 @@ import (
 	"ordex.invalid/ordex.git/internal/meta/state"
 )
 
-// stalledCheckCount is the number of checks that must find a consumer interrupted at one cursor. A failover causes at most two.
-const stalledCheckCount = 3
+const (
+	// stalledCheckCount is the number of checks that must find a consumer absent at one cursor. A failover causes at most two.
+	stalledCheckCount = 3
+	// readerCheckCount is the limit for a logical consumer that reads. It may reconnect, wait for a lock, or confirm only once a minute.
+	readerCheckCount = 12
+)
 
-// pinLimiter counts the dropped indexes that an unread publication keeps on disk toward the limit of a stalled slot.
-// A consumer that keeps its claim is exempt, since its cursor stands still for as long as it reads a large publication.
+// pinLimiter counts the dropped indexes and deleted rows that an unread publication keeps on disk toward the limit of a stalled slot.
+// The cursor alone shows no stall, since it stands still for as long as the consumer reads a large publication.
 type pinLimiter struct {
 	leader    *leader
 	collector *collector
@@ -30,21 +34,34 @@ type pinLimiter struct {
 
 // slotStall describes the checks since the cursor of a slot last moved.
 type slotStall struct {
-	cursor, ownerID   uint64
-	interruptionCount int
+	cursor, ownerID, progress uint64
+	// A check is an interruption if it finds no reader, or a new one. A consumer that fails claims its slot again with another owner ID.
+	// attemptCount counts the interruptions that follow some progress.
+	attemptCount int
+	// idleCount counts the checks since the progress last rose, and idleInterruptionCount the interruptions among them.
+	idleCount, idleInterruptionCount int
 }
 
-// recordCheck reports whether slot is stalled. A consumer that fails claims its slot again with another owner ID.
+// recordCheck reports whether slot is stalled. An archiver reports no progress within a publication, so only its interruptions count.
 func (s *slotStall) recordCheck(slot *metapb.Slot) bool {
 	if s.cursor != slot.Cursor {
-		*s = slotStall{cursor: slot.Cursor, ownerID: slot.OwnerId}
+		*s = slotStall{cursor: slot.Cursor, ownerID: slot.OwnerId, progress: slot.Progress}
 	}
-	if slot.OwnerId != 0 && slot.OwnerId == s.ownerID {
-		return false
+	isInterrupted := slot.OwnerId == 0 || slot.OwnerId != s.ownerID || slot.IsLogical() && !slot.IsReading
+	if slot.Progress == s.progress {
+		s.idleCount++
+		if isInterrupted {
+			s.idleInterruptionCount++
+		}
+	} else {
+		s.idleCount, s.idleInterruptionCount = 0, 0
+		if isInterrupted {
+			s.attemptCount++
+		}
 	}
-	s.ownerID = slot.OwnerId
-	s.interruptionCount++
-	return s.interruptionCount >= stalledCheckCount
+	s.ownerID, s.progress = slot.OwnerId, slot.Progress
+	return isInterrupted && (s.idleInterruptionCount >= stalledCheckCount || s.attemptCount >= readerCheckCount) ||
+		slot.IsLogical() && s.idleCount >= readerCheckCount
 }
 
 func (p *pinLimiter) invalidateStalledSlots(ctx context.Context, _ time.Time) (err error) {
@@ -64,39 +81,55 @@ func (p *pinLimiter) invalidateStalledSlots(ctx context.Context, _ time.Time) (e
 
 func (p *pinLimiter) invalidateIfOversized(ctx context.Context, slot *metapb.Slot, pin uint64) error {
 	l, view := p.leader, p.leader.machine.GetView()
-	indexIDs := l.machine.ListDroppedIndexes(pin, p.collector.unpinnedWatermark.Load())
-	if len(indexIDs) == 0 {
+	unpinnedWatermark, pinnedBytes := p.collector.unpinnedWatermark.Load(), map[uint32]uint64{}
+	if unpinnedWatermark <= pin {
 		return nil
 	}
 	// The groups that answer may exceed the limit by themselves.
-	pinnedBytes, err := l.measureIndexFiles(ctx, &view, indexIDs)
+	err := l.measureIndexes(ctx, &view, l.machine.ListDroppedIndexes(pin, unpinnedWatermark), func(groupID uint32, size *storepb.SpanSize) {
+		pinnedBytes[groupID] += size.FileBytes
+	})
+	// The change log has only the keys of deleted rows. Finding their size scans the delta of every index, so it waits until space is short.
+	if l.stores.findNearlyFullStore(view.Topology, time.Now()) != 0 {
+		var liveIndexIDs []uint32
+		for _, table := range view.Catalog.Tables {
+			for _, index := range table.Indexes {
+				liveIndexIDs = append(liveIndexIDs, index.Id)
+			}
+		}
+		err = errors.Join(err, l.measureIndexes(ctx, &view, liveIndexIDs, func(groupID uint32, size *storepb.SpanSize) {
+			pinnedBytes[groupID] += size.DeletedFileBytes
+		}))
+	}
+	if len(pinnedBytes) == 0 {
+		return err
+	}
 	storeID := l.stores.findOversizedChangeLog(view.Topology, l.machine.GetCaptureSettings(), pinnedBytes)
 	if storeID == 0 {
 		return err
 	}
 	request := &metapb.TruncateChangeLogRequest{
 		KeepsHistory: true, StalledSlot: &metapb.Slot{Name: slot.Name, Cursor: slot.Cursor},
-		Reason: fmt.Sprintf("an unread import, restore or index build kept dropped tables that became too large for the disk of store %d", storeID),
+		Reason: fmt.Sprintf("an unread import, restore or index build kept dropped tables or deleted rows that became too large for the disk of store %d", storeID),
 	}
 	slog.Warn("invalidating a stalled consumer of the change log", "slot", slot.Name, "reason", request.Reason)
 	return l.propose(ctx, metapb.MethodTruncateChangeLog, request, nil)
 }
 
-// measureIndexFiles returns the bytes that the indexes take in the files of one replica, by group ID.
-func (l *leader) measureIndexFiles(ctx context.Context, view *feed.View, indexIDs []uint32) (fileBytes map[uint32]uint64, err error) {
+// measureIndexes passes the size of each index in one replica of each of its groups to visit.
+func (l *leader) measureIndexes(ctx context.Context, view *feed.View, indexIDs []uint32, visit func(groupID uint32, size *storepb.SpanSize)) (err error) {
 	spans := map[uint32][]*storepb.Span{}
 	for _, indexID := range indexIDs {
 		state.AddIndexSpans(spans, view, indexID)
 	}
-	fileBytes = map[uint32]uint64{}
 	for groupID, groupSpans := range spans {
 		callContext, cancel := context.WithTimeout(ctx, truncationInterval)
 		sizes, callError := ranges.MeasureSpans(callContext, l.node, view.Topology, &storepb.MeasureRequest{GroupId: groupID, Spans: groupSpans})
 		cancel()
 		err = errors.Join(err, callError)
 		for _, size := range sizes {
-			fileBytes[groupID] += size.FileBytes
+			visit(groupID, size)
 		}
 	}
-	return fileBytes, err
+	return err
 }

@@ -232,12 +232,14 @@ type Slot struct {
 	Definition []byte `protobuf:"bytes,7,opt,name=definition,proto3" json:"definition,omitempty"`
 	// problem says why the slot is invalid, or why its owner makes no progress.
 	Problem string `protobuf:"bytes,8,opt,name=problem,proto3" json:"problem,omitempty"`
-	// progress belongs to the consumer, and rises together with cursor.
+	// progress belongs to the consumer, and rises together with cursor. That of a logical slot counts the decoded records.
 	Progress uint64 `protobuf:"varint,9,opt,name=progress,proto3" json:"progress,omitempty"`
 	// owner_process_id is the session that owns a logical slot.
 	OwnerProcessId int32 `protobuf:"varint,10,opt,name=owner_process_id,json=ownerProcessId,proto3" json:"owner_process_id,omitempty"`
 	// is_temporary makes the release of a logical slot drop it.
-	IsTemporary   bool `protobuf:"varint,11,opt,name=is_temporary,json=isTemporary,proto3" json:"is_temporary,omitempty"`
+	IsTemporary bool `protobuf:"varint,11,opt,name=is_temporary,json=isTemporary,proto3" json:"is_temporary,omitempty"`
+	// is_reading reports that the owner of a logical slot is decoding changes. From cluster version 5 on.
+	IsReading     bool `protobuf:"varint,12,opt,name=is_reading,json=isReading,proto3" json:"is_reading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,6 +347,13 @@ func (x *Slot) GetOwnerProcessId() int32 {
 func (x *Slot) GetIsTemporary() bool {
 	if x != nil {
 		return x.IsTemporary
+	}
+	return false
+}
+
+func (x *Slot) GetIsReading() bool {
+	if x != nil {
+		return x.IsReading
 	}
 	return false
 }
@@ -919,7 +928,7 @@ var File_internal_api_metapb_changes_proto protoreflect.FileDescriptor
 const file_internal_api_metapb_changes_proto_rawDesc = "" +
 	"\n" +
 	"!internal/api/metapb/changes.proto\x12\n" +
-	"ordex.meta\x1a!internal/api/metapb/history.proto\x1a!internal/api/metapb/records.proto\x1a\"internal/api/storepb/changes.proto\"\xe3\x02\n" +
+	"ordex.meta\x1a!internal/api/metapb/history.proto\x1a!internal/api/metapb/records.proto\x1a\"internal/api/storepb/changes.proto\"\x82\x03\n" +
 	"\x04Slot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.ordex.meta.SlotKindR\x04kind\x12+\n" +
@@ -934,7 +943,9 @@ const file_internal_api_metapb_changes_proto_rawDesc = "" +
 	"\bprogress\x18\t \x01(\x04R\bprogress\x12(\n" +
 	"\x10owner_process_id\x18\n" +
 	" \x01(\x05R\x0eownerProcessId\x12!\n" +
-	"\fis_temporary\x18\v \x01(\bR\visTemporary\"g\n" +
+	"\fis_temporary\x18\v \x01(\bR\visTemporary\x12\x1d\n" +
+	"\n" +
+	"is_reading\x18\f \x01(\bR\tisReading\"g\n" +
 	"\x0fEditSlotRequest\x12.\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x16.ordex.meta.SlotActionR\x06action\x12$\n" +
 	"\x04slot\x18\x02 \x01(\v2\x10.ordex.meta.SlotR\x04slot\"2\n" +

@@ -547,9 +547,11 @@ type SpanSize struct {
 	// split_keys ascend and lie strictly inside the span. They avoid separating keys with the same first column.
 	SplitKeys [][]byte `protobuf:"bytes,3,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
 	// file_bytes estimates the span's part of the segment files and of the delta's files. Releases before 0.5 leave it 0.
-	FileBytes     uint64 `protobuf:"varint,4,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FileBytes uint64 `protobuf:"varint,4,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
+	// deleted_file_bytes estimates the part of the segment files that later deletions have made obsolete, less later inserts.
+	DeletedFileBytes uint64 `protobuf:"varint,5,opt,name=deleted_file_bytes,json=deletedFileBytes,proto3" json:"deleted_file_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SpanSize) Reset() {
@@ -606,6 +608,13 @@ func (x *SpanSize) GetSplitKeys() [][]byte {
 func (x *SpanSize) GetFileBytes() uint64 {
 	if x != nil {
 		return x.FileBytes
+	}
+	return 0
+}
+
+func (x *SpanSize) GetDeletedFileBytes() uint64 {
+	if x != nil {
+		return x.DeletedFileBytes
 	}
 	return 0
 }
@@ -782,14 +791,15 @@ const file_internal_api_storepb_control_proto_rawDesc = "" +
 	"\rrequired_term\x18\x04 \x01(\x04R\frequiredTerm\x12%\n" +
 	"\x0erequired_index\x18\x05 \x01(\x04R\rrequiredIndex\";\n" +
 	"\fMeasureReply\x12+\n" +
-	"\x05sizes\x18\x01 \x03(\v2\x15.ordex.store.SpanSizeR\x05sizes\"{\n" +
+	"\x05sizes\x18\x01 \x03(\v2\x15.ordex.store.SpanSizeR\x05sizes\"\xa9\x01\n" +
 	"\bSpanSize\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x1b\n" +
 	"\tkey_count\x18\x02 \x01(\x04R\bkeyCount\x12\x1d\n" +
 	"\n" +
 	"split_keys\x18\x03 \x03(\fR\tsplitKeys\x12\x1d\n" +
 	"\n" +
-	"file_bytes\x18\x04 \x01(\x04R\tfileBytes\"h\n" +
+	"file_bytes\x18\x04 \x01(\x04R\tfileBytes\x12,\n" +
+	"\x12deleted_file_bytes\x18\x05 \x01(\x04R\x10deletedFileBytes\"h\n" +
 	"\n" +
 	"LoadReport\x121\n" +
 	"\asamples\x18\x01 \x03(\v2\x17.ordex.store.LoadSampleR\asamples\x12'\n" +

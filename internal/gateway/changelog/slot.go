@@ -113,6 +113,12 @@ func (s Slot) Update(ctx context.Context, cursor, progress uint64, problem strin
 	return s.edit(ctx, metapb.SlotAction_SLOT_ACTION_UPDATE, &metapb.Slot{Cursor: cursor, Progress: progress, Problem: strings.ToValidUTF8(problem, "?")})
 }
 
+// UpdateLogical is Update for a logical slot. Meta judges by recordCount and isReading whether its consumer is stalled.
+func (s Slot) UpdateLogical(ctx context.Context, cursor, recordCount uint64, isReading bool) error {
+	_, err := s.edit(ctx, metapb.SlotAction_SLOT_ACTION_UPDATE, &metapb.Slot{Cursor: cursor, Progress: recordCount, IsReading: isReading})
+	return err
+}
+
 // Release releases the commits up to cursor, and leaves the slot without an owner.
 func (s Slot) Release(ctx context.Context, cursor uint64) error {
 	_, err := s.editSlot(ctx, metapb.SlotAction_SLOT_ACTION_RELEASE, &metapb.Slot{Name: s.name, OwnerId: s.ownerID, Cursor: cursor})

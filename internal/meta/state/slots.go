@@ -55,7 +55,7 @@ func (s *state) editSlot(request *metapb.EditSlotRequest) (*metapb.Slot, error) 
 	case request.Action == metapb.SlotAction_SLOT_ACTION_PUT && slot.Kind == arguments.Kind && (slot != s.findStandbySlot() || slot.Definition == nil):
 		slot.Definition = arguments.Definition
 	case request.Action == metapb.SlotAction_SLOT_ACTION_CLAIM && arguments.Revision == slot.Revision:
-		slot.OwnerId, slot.OwnerProcessId = arguments.OwnerId, arguments.OwnerProcessId
+		slot.OwnerId, slot.OwnerProcessId, slot.IsReading = arguments.OwnerId, arguments.OwnerProcessId, false
 		slot.Revision++
 		s.failStandbyJobs()
 	case request.Action == metapb.SlotAction_SLOT_ACTION_UPDATE && isOwner:
@@ -67,12 +67,13 @@ func (s *state) editSlot(request *metapb.EditSlotRequest) (*metapb.Slot, error) 
 			s.publish(&metapb.Update{})
 		}
 		slot.Progress = max(slot.Progress, arguments.Progress)
+		slot.IsReading = arguments.IsReading && version.Cluster(s.clusterVersion) >= version.Correctness
 		slot.Revision++
 	case request.Action == metapb.SlotAction_SLOT_ACTION_RELEASE && isOwner:
 		if slot.State != metapb.SlotInvalid {
 			slot.Cursor = max(slot.Cursor, min(arguments.Cursor, s.view.Timestamp))
 		}
-		slot.OwnerId, slot.OwnerProcessId, slot.IsTemporary = 0, 0, false
+		slot.OwnerId, slot.OwnerProcessId, slot.IsTemporary, slot.IsReading = 0, 0, false, false
 		slot.Revision++
 	case request.Action == metapb.SlotAction_SLOT_ACTION_RESTART && isOwner && slot.State == metapb.SlotInvalid:
 		slot.State, slot.Cursor = metapb.SlotStarting, s.view.Timestamp

@@ -44,7 +44,8 @@ func (g *Group) Measure(ctx context.Context, request *storepb.MeasureRequest) (*
 		}
 		reply.Sizes = append(reply.Sizes, &storepb.SpanSize{
 			Bytes: uint64(max(meter.total.byteCount, 0)), KeyCount: uint64(max(meter.total.keyCount, 0)), SplitKeys: meter.splitKeys,
-			FileBytes: uint64(meter.segmentBytes) + g.engine.db.EstimateVersionBytes(g.getSpace(spaceVersions), span.Start, span.End),
+			FileBytes:        uint64(meter.settled.Size) + g.engine.db.EstimateVersionBytes(g.getSpace(spaceVersions), span.Start, span.End),
+			DeletedFileBytes: meter.estimateDeletedFileBytes(),
 		})
 	}
 	return reply, nil
@@ -60,9 +61,9 @@ type spanMeter struct {
 	delta      disk.Cursor
 	cursor     layout.Cursor
 
-	total        weight
-	segmentBytes int64
-	splitKeys    [][]byte
+	total     weight
+	settled   segment.Estimate
+	splitKeys [][]byte
 	// prefix is that of the previous key.
 	prefix []byte
 }
@@ -87,7 +88,7 @@ func (m *spanMeter) measure() error {
 		}
 		settled = settled.Add(extent.EstimateSettled())
 	}
-	m.segmentBytes = settled.Size
+	m.settled = settled
 	partBytes := settled.Size
 	if m.splitBytes != 0 {
 		partBytes /= max(settled.LogicalBytes/m.splitBytes, 1)
@@ -99,6 +100,12 @@ func (m *spanMeter) measure() error {
 	err := m.addAll(mergeWeights(m.sampleFiles(extents), unsettled, true))
 	m.alignSplitKeys()
 	return errors.Join(err, spilled.Err(), m.cursor.Err())
+}
+
+// estimateDeletedFileBytes follows measure.
+func (m *spanMeter) estimateDeletedFileBytes() uint64 {
+	liveFraction := float64(max(m.total.byteCount, 0)) / float64(max(m.settled.LogicalBytes, 1))
+	return uint64(float64(m.settled.Size) * max(1-liveFraction, 0))
 }
 
 // listIntents captures the intents that have a value, and opens spilled to read them.

@@ -2,6 +2,7 @@ package read
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -37,6 +38,16 @@ func (r *Reader) BeginAt(ctx context.Context, timestamp uint64) error {
 		return err
 	}
 	return r.beginAtState(ctx, state)
+}
+
+// BeginUnpinnedAt is BeginAt for a snapshot that something else keeps throughout. If that ends, reads fail with 72000.
+func (r *Reader) BeginUnpinnedAt(ctx context.Context, timestamp uint64) error {
+	err := r.BeginAt(ctx, timestamp)
+	if err == nil {
+		r.pin.Release()
+		r.pin = r.client.Mirror.PinPast(math.MaxUint64)
+	}
+	return err
 }
 
 func (r *Reader) beginAtState(ctx context.Context, state *pastState) error {

@@ -48,6 +48,8 @@ type decoder struct {
 	options outputOptions
 	// position is the timestamp up to which all commits have been sent.
 	position uint64
+	// While the cursor is below awaitedTimestamp, the slot waits for the client, so later records are no progress.
+	awaitedTimestamp uint64
 
 	// storedCatalog and relations are those of the current commit.
 	storedCatalog *feed.Catalog
@@ -99,15 +101,23 @@ func (s *Slots) openDecoder(ctx context.Context, slotName string, startLSN uint6
 	d.encoder = encoder{sink: sink, format: d.options.format, environment: &d.evaluation.Environment, descriptions: map[uint32]description{}}
 	d.definedRelations = map[uint64]*relation{}
 	d.changes = newCommitChanges(s.TempDirectory, &d.memory, d.reportProgress)
-	return d, d.loadRelations()
+	if err := d.loadRelations(); err != nil {
+		return nil, err
+	}
+	d.slot.decoderCount.Add(1)
+	return d, nil
 }
 
 func (d *decoder) close() {
+	d.slot.decoderCount.Add(-1)
 	d.changes.reset()
 	d.memory.reservation.Release(d.Pool)
 }
 
 func (d *decoder) reportProgress() error {
+	if d.slot.cursor.Load() >= d.awaitedTimestamp {
+		d.slot.recordCount.Add(1)
+	}
 	if d.recordCount++; d.recordCount%pollRecordCount != 0 {
 		return nil
 	}
@@ -337,13 +347,13 @@ func (d *decoder) decodeRows(r *relation, change rowChange) (oldRow, newRow []ty
 	return oldRow, newRow, err
 }
 
-// sendImportedRows reads the snapshot of the current commit, which the slot pins.
+// sendImportedRows reads the snapshot of the current commit, which the slot pins. A second pin would outlast the invalidation of a blocked consumer.
 func (d *decoder) sendImportedRows(r *relation) error {
 	reader := d.Client.NewReader()
 	defer reader.End()
 	prefix := encoding.AppendIndexID(nil, r.GetPrimaryIndex().ID)
 	scan := &kv.Scan{Start: prefix, End: encoding.AppendKeyEnd(slices.Clone(prefix)), PageBytes: scanPageBytes}
-	err := reader.BeginAt(d.ctx, d.timestamp)
+	err := reader.BeginUnpinnedAt(d.ctx, d.timestamp)
 	for isComplete := !r.hasOperation(catalog.PublishInsert); err == nil && !isComplete; {
 		if err := d.memory.ensureAvailable(rowCopyCount * scan.PageBytes); err != nil {
 			return err

@@ -84,6 +84,9 @@ type claimedSlot struct {
 	changelog.Slot
 	// cursor is the timestamp up to which the client needs no commit.
 	cursor atomic.Uint64
+	// recordCount is the slot's progress, and decoderCount the number of open decoders.
+	recordCount  atomic.Uint64
+	decoderCount atomic.Int32
 	// finalCursor becomes the cursor if the statement succeeds.
 	finalCursor uint64
 	// isNew makes a failure of the statement drop the slot.
@@ -93,13 +96,18 @@ type claimedSlot struct {
 
 func (c *claimedSlot) raiseCursor(timestamp uint64) { c.cursor.Store(max(c.cursor.Load(), timestamp)) }
 
-func (s *Slots) addSlot(name string, slot changelog.Slot) *claimedSlot {
+func (c *claimedSlot) sendUpdate(ctx context.Context) error {
+	return c.UpdateLogical(ctx, c.cursor.Load(), c.recordCount.Load(), c.decoderCount.Load() > 0)
+}
+
+func (s *Slots) addSlot(name string, slot changelog.Slot, recordCount uint64) *claimedSlot {
 	ctx, cancel := context.WithCancel(s.Client.Context())
 	claimed := &claimedSlot{Slot: slot, stopHeartbeats: cancel}
+	claimed.recordCount.Store(recordCount)
 	s.byName[name] = claimed
 	s.Client.Go(func() {
 		for range wait.Tick(ctx, changelog.HeartbeatInterval) {
-			if _, err := slot.Update(ctx, claimed.cursor.Load(), 0, ""); errors.Is(err, changelog.ErrSlotLost) {
+			if errors.Is(claimed.sendUpdate(ctx), changelog.ErrSlotLost) {
 				return
 			}
 		}
@@ -130,7 +138,7 @@ func (s *Slots) EndStatement(ctx context.Context, statementError error) error {
 		if isAbandoned := slot.isNew && statementError != nil; isAbandoned || !slot.isTemporary {
 			err = cmp.Or(err, s.releaseSlot(name, isAbandoned))
 		} else if slot.finalCursor != 0 && err == nil {
-			_, err = slot.Update(ctx, slot.cursor.Load(), 0, "")
+			err = slot.sendUpdate(ctx)
 		}
 		slot.isNew, slot.finalCursor = false, 0
 	}
@@ -199,7 +207,7 @@ func (s *Slots) CreateSlot(ctx context.Context, name, plugin string, isTemporary
 		return 0, sqlerror.Newf(pgerrcode.DuplicateObject, `replication slot "%s" already exists`, name)
 	}
 	// After any other error, the slot may exist.
-	slot := s.addSlot(name, created)
+	slot := s.addSlot(name, created, 0)
 	slot.isNew, slot.isTemporary = true, isTemporary
 	if err != nil {
 		return 0, err
@@ -255,7 +263,7 @@ func (s *Slots) claimSlot(ctx context.Context, name string) (*claimedSlot, error
 			return nil, sqlerror.Newf(pgerrcode.ObjectInUse, `replication slot "%s" is active for PID %d`, name, observed.OwnerProcessId)
 		case observed.OwnerId == 0 || time.Now().After(deadline):
 			if slot, err := s.getChangeLog().ClaimSlot(ctx, observed, s.host.GetBackendPID()); err == nil {
-				return s.addSlot(name, slot), nil
+				return s.addSlot(name, slot, observed.Progress), nil
 			} else if !errors.Is(err, changelog.ErrSlotLost) {
 				return nil, err
 			}

@@ -89,6 +89,11 @@ func (t *stream) sendInterval() error {
 		return err
 	}
 	t.intervalStart = d.position
+	for _, publication := range d.interval.Publications {
+		if !publication.IsIndexBuild && d.slot.cursor.Load() >= d.awaitedTimestamp {
+			d.awaitedTimestamp = publication.Timestamp
+		}
+	}
 	if d.position != t.reportedPosition {
 		t.sendKeepalive(false)
 	}
