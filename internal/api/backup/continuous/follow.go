@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 
@@ -18,8 +19,15 @@ const promotionName = "promotion"
 
 // A plan of PlanNextFiles ends with the file that reaches one of these limits.
 const (
-	maxFollowedFileCount  = 64
-	maxFollowedBlockCount = 6
+	maxFollowedFileCount = 64
+	maxFollowedBytes     = concurrentPartCount * partBytes
+)
+
+// PlanNextFiles reads minConcurrentLogCount files at once, and one more for each logCountLatency that a request takes.
+// That exceeds what a primary adds during the three requests of a plan.
+const (
+	minConcurrentLogCount = 6
+	logCountLatency       = time.Second / 4
 )
 
 // FindNewestBase returns the base backup from which a standby starts.
@@ -45,10 +53,15 @@ func (a *Archive) PlanBase(ctx context.Context, number uint64) (*Plan, error) {
 func (a *Archive) PlanNextFiles(ctx context.Context, standby *Standby, logNumber uint64, catalog *feed.Catalog) (*Plan, error) {
 	plan := a.newEmptyPlan(standby.BaseTimestamp, catalog)
 	plan.LogNumber = logNumber
+	// The plan's records begin at about startBytes of the log.
+	var startBytes int64
 	for file, err := range a.readLogsAfter(ctx, logNumber) {
 		switch progress := file.GetProgress(); {
 		case standby.follows(progress):
-			plan.addLog(file, commitclock.Sample{Time: file.Interval.EndTime, Timestamp: file.Interval.Through})
+			if plan.LogNumber == logNumber {
+				startBytes = int64(progress.LogBytes) - int64(len(file.PartNames))*partBytes
+			}
+			plan.addFollowedLog(file)
 		case plan.LogNumber > logNumber:
 			plan.IsAtEnd = isMissing(err)
 			return plan, nil
@@ -58,21 +71,47 @@ func (a *Archive) PlanNextFiles(ctx context.Context, standby *Standby, logNumber
 			return nil, cmp.Or[error](err, sqlerror.Newf(pgerrcode.ObjectNotInPrerequisiteState,
 				"log file %d of %s follows a gap or a promotion, so only a new standby can continue", logNumber+1, a.address))
 		}
-		if len(plan.blocks) >= maxFollowedBlockCount {
+		if int64(file.Progress.LogBytes)-startBytes >= maxFollowedBytes {
 			break
 		}
 	}
 	return plan, nil
 }
 
+// addFollowedLog is addLog for a whole file. It keeps the file's own block, which saves a request.
+func (p *Plan) addFollowedLog(file *LogFile) {
+	previousCount := len(p.blocks)
+	p.addLog(file, commitclock.Sample{Time: file.Interval.EndTime, Timestamp: file.Interval.Through})
+	if len(p.blocks) > previousCount {
+		p.blocks[len(p.blocks)-1].content = file.Block
+	}
+	// The earlier files have less than maxFollowedBytes together.
+	p.concurrentBlockCount = concurrentPartCount
+	if len(file.PartNames) <= concurrentPartCount {
+		p.concurrentBlockCount = len(p.blocks)
+	}
+}
+
 // readLogsAfter yields up to maxFollowedFileCount log files. Most polls find none, so it reads the first alone. It reads the others
 // concurrently, since the primary adds one each second, however long a request takes.
 func (a *Archive) readLogsAfter(ctx context.Context, logNumber uint64) iter.Seq2[*LogFile, error] {
 	return func(yield func(*LogFile, error) bool) {
-		// An unused read is not canceled, which would close its connection.
-		readLog := func(_ context.Context, index int) (*LogFile, error) { return a.ReadLog(ctx, logNumber+2+uint64(index)) }
-		if yield(a.ReadLog(ctx, logNumber+1)) {
-			readAhead(ctx, maxFollowedFileCount-1, maxFollowedBlockCount, readLog)(yield)
+		startTime := time.Now()
+		if !yield(a.ReadLog(ctx, logNumber+1)) {
+			return
+		}
+		maxBatchSize := minConcurrentLogCount + int(time.Since(startTime)/logCountLatency)
+		// An unused read is not canceled, which would close its connection. In a batch, it ends together with the others.
+		for fileCount := 1; fileCount < maxFollowedFileCount; fileCount += maxBatchSize {
+			readLog := func(_ context.Context, index int) (*LogFile, error) {
+				return a.ReadLog(ctx, logNumber+uint64(fileCount+index+1))
+			}
+			batchSize := min(maxBatchSize, maxFollowedFileCount-fileCount)
+			for file, err := range readAhead(ctx, batchSize, batchSize, readLog) {
+				if !yield(file, err) {
+					return
+				}
+			}
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"math/rand/v2"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -15,6 +16,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/backup"
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/objectstore"
 )
 
@@ -108,6 +110,44 @@ func TestSlowStandbyCatchesUpAndEndsTheChain(t *testing.T) {
 		require.NoError(t, err)
 		require.False(t, isAnnounced, "the announcement applies to the next chain")
 	})
+}
+
+func TestSlowStandbyKeepsUpWithABusyPrimary(t *testing.T) {
+	// The larger records need a part.
+	for _, recordBytes := range []int{100, 2 * maxInlineBytes} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			var writer sync.WaitGroup
+			defer writer.Wait()
+			defer cancel()
+			primary := openTestArchive(t)
+			writer.Go(func() {
+				progress, random := &Progress{StreamId: 1, ChainStart: 1}, rand.NewChaCha8([32]byte{})
+				for ; ctx.Err() == nil; time.Sleep(time.Second) {
+					progress.LogNumber++
+					log := primary.NewLogWriter(t.Context(), &LogFile{Progress: progress, Interval: &metapb.ChangeInterval{Through: progress.LogNumber}})
+					change := storepb.Write{Key: []byte{0, 0, 0, 1, 1}, Value: make([]byte, recordBytes)}
+					_, _ = random.Read(change.Value)
+					assert.NoError(t, log.AddRecord(storepb.ChangeRecord{Timestamp: progress.LogNumber, Changes: storepb.AppendChange(nil, change)}))
+					_, err := log.Commit(t.Context())
+					assert.NoError(t, err)
+				}
+			})
+			time.Sleep(30 * time.Second)
+			// Each request takes twice requestDelay.
+			distant := &Archive{primary.address, slowLocation{slowLocation{primary.files}}}
+			standby := &Standby{StreamId: 2, BaseProgress: &Progress{StreamId: 1, ChainStart: 1}}
+			var plan *Plan
+			for logNumber, changeCount := uint64(0), uint64(0); logNumber < 100; logNumber = plan.LogNumber {
+				var err error
+				plan, err = distant.PlanNextFiles(ctx, standby, logNumber, new(feed.Catalog))
+				require.NoError(t, err)
+				require.NoError(t, plan.VisitChanges(ctx, func(storepb.Change) { changeCount++ }))
+				require.Equal(t, plan.LogNumber, changeCount)
+			}
+			require.True(t, plan.IsAtEnd, "records of %d bytes", recordBytes)
+		})
+	}
 }
 
 func openTestArchive(t *testing.T) *Archive {

@@ -35,6 +35,8 @@ type Plan struct {
 	archive *Archive
 	base    *Base
 	blocks  []plannedBlock
+	// concurrentBlockCount blocks are read at once. A standby with small blocks reads all.
+	concurrentBlockCount int
 	// publicationTimes has the last time that does not need an export.
 	publicationTimes map[*Export]int64
 }
@@ -46,10 +48,15 @@ type plannedBlock struct {
 	logNumber, after, through uint64
 	// previousTime is the last that does not need the block.
 	previousTime int64
+	// content is nil unless the block has been read with its log file.
+	content *Block
 }
 
 func (a *Archive) newEmptyPlan(timestamp uint64, catalog *feed.Catalog) *Plan {
-	return &Plan{Timestamp: timestamp, Catalog: catalog, Counters: map[string]uint64{}, Exports: map[uint32]*Export{}, archive: a, publicationTimes: map[*Export]int64{}}
+	return &Plan{
+		Timestamp: timestamp, Catalog: catalog, Counters: map[string]uint64{}, Exports: map[uint32]*Export{}, archive: a,
+		publicationTimes: map[*Export]int64{}, concurrentBlockCount: concurrentPartCount,
+	}
 }
 
 func (a *Archive) newPlan(base *Base) *Plan {
@@ -96,7 +103,7 @@ func (p *Plan) addLog(file *LogFile, end commitclock.Sample) {
 	}
 	for _, name := range partNames {
 		if isAdded(end.Timestamp) {
-			p.blocks = append(p.blocks, plannedBlock{name, file.Progress.LogNumber, p.Timestamp, end.Timestamp, p.Time})
+			p.blocks = append(p.blocks, plannedBlock{name, file.Progress.LogNumber, p.Timestamp, end.Timestamp, p.Time, nil})
 		}
 	}
 	if end.Timestamp >= p.Timestamp {
@@ -107,7 +114,7 @@ func (p *Plan) addLog(file *LogFile, end commitclock.Sample) {
 // VisitChanges passes all changes that follow the exports to visit, in commit order. Each is valid during the call.
 func (p *Plan) VisitChanges(ctx context.Context, visit func(storepb.Change)) error {
 	index := 0
-	for records, err := range readAhead(ctx, len(p.blocks), concurrentPartCount, p.readBlock) {
+	for records, err := range readAhead(ctx, len(p.blocks), p.concurrentBlockCount, p.readBlock) {
 		block := p.blocks[index]
 		index++
 		for err == nil && len(records) > 0 {
@@ -129,9 +136,12 @@ func (p *Plan) VisitChanges(ctx context.Context, visit func(storepb.Change)) err
 
 func (p *Plan) readBlock(ctx context.Context, index int) (records []byte, err error) {
 	file := &LogFile{Block: &Block{}}
-	if block := p.blocks[index]; block.partName == "" {
+	switch block := p.blocks[index]; {
+	case block.content != nil:
+		file.Block = block.content
+	case block.partName == "":
 		file, err = p.archive.ReadLog(ctx, block.logNumber)
-	} else {
+	default:
 		err = p.archive.readFile(ctx, block.partName, file.Block)
 	}
 	if err != nil {
