@@ -42,13 +42,13 @@ type slotStall struct {
 	idleCount, idleInterruptionCount int
 }
 
-// recordCheck reports whether slot is stalled. An archiver reports no progress within a publication, so only its interruptions count.
+// recordCheck reports whether slot is stalled. An archiver reports no progress within a publication, so it is taken to progress until it fails.
 func (s *slotStall) recordCheck(slot *metapb.Slot) bool {
 	if s.cursor != slot.Cursor {
 		*s = slotStall{cursor: slot.Cursor, ownerID: slot.OwnerId, progress: slot.Progress}
 	}
 	isInterrupted := slot.OwnerId == 0 || slot.OwnerId != s.ownerID || slot.IsLogical() && !slot.IsReading
-	if slot.Progress == s.progress {
+	if slot.Progress == s.progress && (slot.IsLogical() || !slot.IsReading) {
 		s.idleCount++
 		if isInterrupted {
 			s.idleInterruptionCount++

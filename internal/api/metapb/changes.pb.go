@@ -238,7 +238,7 @@ type Slot struct {
 	OwnerProcessId int32 `protobuf:"varint,10,opt,name=owner_process_id,json=ownerProcessId,proto3" json:"owner_process_id,omitempty"`
 	// is_temporary makes the release of a logical slot drop it.
 	IsTemporary bool `protobuf:"varint,11,opt,name=is_temporary,json=isTemporary,proto3" json:"is_temporary,omitempty"`
-	// is_reading reports that the owner of a logical slot is decoding changes. From cluster version 5 on.
+	// is_reading reports that the owner of a logical slot is decoding changes, or that no archiver has failed since its last log file. From cluster version 5 on.
 	IsReading     bool `protobuf:"varint,12,opt,name=is_reading,json=isReading,proto3" json:"is_reading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

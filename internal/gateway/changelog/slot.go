@@ -110,13 +110,12 @@ func (s Slot) edit(ctx context.Context, action metapb.SlotAction, arguments *met
 
 // Update releases the commits up to cursor, stores progress, and shows problem to operators.
 func (s Slot) Update(ctx context.Context, cursor, progress uint64, problem string) (*metapb.Slot, error) {
-	return s.edit(ctx, metapb.SlotAction_SLOT_ACTION_UPDATE, &metapb.Slot{Cursor: cursor, Progress: progress, Problem: strings.ToValidUTF8(problem, "?")})
+	return s.UpdateReader(ctx, cursor, progress, problem, false)
 }
 
-// UpdateLogical is Update for a logical slot. Meta judges by recordCount and isReading whether its consumer is stalled.
-func (s Slot) UpdateLogical(ctx context.Context, cursor, recordCount uint64, isReading bool) error {
-	_, err := s.edit(ctx, metapb.SlotAction_SLOT_ACTION_UPDATE, &metapb.Slot{Cursor: cursor, Progress: recordCount, IsReading: isReading})
-	return err
+// UpdateReader is Update with the value of metapb.Slot.IsReading, by which meta judges whether the consumer is stalled.
+func (s Slot) UpdateReader(ctx context.Context, cursor, progress uint64, problem string, isReading bool) (*metapb.Slot, error) {
+	return s.edit(ctx, metapb.SlotAction_SLOT_ACTION_UPDATE, &metapb.Slot{Cursor: cursor, Progress: progress, Problem: strings.ToValidUTF8(problem, "?"), IsReading: isReading})
 }
 
 // Release releases the commits up to cursor, and leaves the slot without an owner.

@@ -55,7 +55,7 @@ func (s *state) editSlot(request *metapb.EditSlotRequest) (*metapb.Slot, error) 
 	case request.Action == metapb.SlotAction_SLOT_ACTION_PUT && slot.Kind == arguments.Kind && (slot != s.findStandbySlot() || slot.Definition == nil):
 		slot.Definition = arguments.Definition
 	case request.Action == metapb.SlotAction_SLOT_ACTION_CLAIM && arguments.Revision == slot.Revision:
-		slot.OwnerId, slot.OwnerProcessId, slot.IsReading = arguments.OwnerId, arguments.OwnerProcessId, false
+		slot.OwnerId, slot.OwnerProcessId = arguments.OwnerId, arguments.OwnerProcessId
 		slot.Revision++
 		s.failStandbyJobs()
 	case request.Action == metapb.SlotAction_SLOT_ACTION_UPDATE && isOwner:

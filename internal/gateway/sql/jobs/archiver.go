@@ -52,6 +52,8 @@ type archiver struct {
 
 	// hasBase reports that the stream has had a base backup.
 	hasBase atomic.Bool
+	// isReading reports that no owner of the slot has failed since the last log file. One whose gateway has stopped has not failed.
+	isReading atomic.Bool
 	// baseChainStart identifies the chain of the newest base backup, or is 0.
 	baseChainStart atomic.Uint64
 
@@ -72,6 +74,7 @@ func (m *Manager) runArchiver(ctx context.Context, slot changelog.Slot, observed
 	if err := proto.Unmarshal(observed.Definition, a.definition); err != nil {
 		return err
 	}
+	a.isReading.Store(observed.IsReading)
 	defer archiveLag.DeleteLabelValues(a.location)
 	tasks, taskContext := errgroup.WithContext(ctx)
 	definition := a.definition
@@ -105,7 +108,7 @@ func (a *archiver) updateSlot(ctx context.Context) error {
 	if last.GetInterval() != nil {
 		archiveLag.WithLabelValues(a.location).Set(time.Since(time.UnixMicro(last.Interval.EndTime)).Seconds())
 	}
-	stored, err := a.slot.Update(ctx, last.GetInterval().GetThrough(), last.GetProgress().GetLogNumber(), problem)
+	stored, err := a.slot.UpdateReader(ctx, last.GetInterval().GetThrough(), last.GetProgress().GetLogNumber(), problem, a.isReading.Load())
 	definition := &continuous.Definition{}
 	if err := cmp.Or(err, proto.Unmarshal(stored.GetDefinition(), definition)); err != nil {
 		return err
@@ -165,6 +168,7 @@ func (a *archiver) writeLogUntilCurrent(ctx context.Context) error {
 		a.mutex.Lock()
 		a.last, a.progressTime, a.logProblem = &continuous.LogFile{Progress: file.Progress, Interval: file.Interval}, time.Now(), ""
 		a.mutex.Unlock()
+		a.isReading.Store(true)
 		if err := a.updateSlot(ctx); err != nil || file.Interval.Through >= latestTimestamp {
 			return err
 		}

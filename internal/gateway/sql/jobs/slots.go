@@ -83,7 +83,10 @@ func (m *Manager) runSlot(ctx context.Context, observed *metapb.Slot) error {
 	if err = run(ctx, slot, observed); errors.Is(err, changelog.ErrSlotInvalid) {
 		return errors.Join(err, slot.Restart(ctx))
 	}
-	_, _ = slot.Update(ctx, 0, 0, err.Error())
+	// The shutdown of the gateway is no failure of the consumer.
+	if ctx.Err() == nil {
+		_, _ = slot.Update(ctx, 0, 0, err.Error())
+	}
 	return err
 }
 

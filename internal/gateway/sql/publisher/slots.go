@@ -97,7 +97,8 @@ type claimedSlot struct {
 func (c *claimedSlot) raiseCursor(timestamp uint64) { c.cursor.Store(max(c.cursor.Load(), timestamp)) }
 
 func (c *claimedSlot) sendUpdate(ctx context.Context) error {
-	return c.UpdateLogical(ctx, c.cursor.Load(), c.recordCount.Load(), c.decoderCount.Load() > 0)
+	_, err := c.UpdateReader(ctx, c.cursor.Load(), c.recordCount.Load(), "", c.decoderCount.Load() > 0)
+	return err
 }
 
 func (s *Slots) addSlot(name string, slot changelog.Slot, recordCount uint64) *claimedSlot {
