@@ -305,8 +305,8 @@ func (d *decoder) getIntervalStartTime() int64 {
 // sendChange applies the row filters. As in PostgreSQL, an update of which only one row passes becomes an insert or a deletion.
 func (d *decoder) sendChange(r *relation, change rowChange, part changeFlags) error {
 	operation := [...]catalog.Operation{wasLive: catalog.PublishDelete, isLive: catalog.PublishInsert, isUpdate: catalog.PublishUpdate}[change.flags&isUpdate]
-	if !r.hasOperation(operation) {
-		return nil
+	if r.columnListError != nil || !r.hasOperation(operation) {
+		return r.columnListError
 	}
 	oldRow, newRow, err := d.decodeRows(r, change)
 	selectRow := func(row []types.Datum, flag changeFlags) []types.Datum {

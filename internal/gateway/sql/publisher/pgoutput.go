@@ -169,6 +169,9 @@ func (e *encoder) appendRow(message []byte, tag byte, r *relation, row []types.D
 func (e *encoder) sendTruncation(relations []*relation, options byte) error {
 	message := append(binary.BigEndian.AppendUint32([]byte{messageTruncate}, uint32(len(relations))), options)
 	for _, r := range relations {
+		if r.columnListError != nil {
+			return r.columnListError
+		}
 		if err := e.prepareChange(r); err != nil {
 			return err
 		}

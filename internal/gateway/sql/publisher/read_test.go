@@ -51,3 +51,21 @@ func TestLongListOfPublicationNames(t *testing.T) {
 		pg_logical_slot_peek_binary_changes('main', NULL, NULL, 'proto_version', '1', 'publication_names', repeat('missing,', 10000))`))
 	client.Expect("SELECT FROM pg_logical_slot_peek_binary_changes('main', NULL, NULL, 'proto_version', '1', 'publication_names', repeat('a,', 600000))", "ERROR 54000")
 }
+
+func TestDifferentColumnListsFailOnlyAChangeInThatState(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	client.MustRun(`CREATE TABLE orders (id int PRIMARY KEY, total int); CREATE PUBLICATION early FOR TABLE orders (id); CREATE PUBLICATION late FOR TABLE orders (id)`)
+	client.MustRun("SELECT pg_create_logical_replication_slot('warehouse', 'pgoutput')")
+	const countInserts = `SELECT count(*) FROM pg_logical_slot_get_binary_changes('warehouse', NULL, NULL, 'proto_version', '1', 'publication_names', 'early,late')
+		WHERE substr(data, 1, 1) = 'I'`
+	client.MustRun("INSERT INTO orders VALUES (1, 1); ALTER PUBLICATION early SET TABLE orders (id, total)")
+	client.MustRun("ALTER PUBLICATION late SET TABLE orders (id, total); INSERT INTO orders VALUES (2, 1)")
+	client.Expect(countInserts, "2")
+	client.MustRun("ALTER PUBLICATION late SET TABLE orders (id)")
+	for _, statement := range []string{"INSERT INTO orders VALUES (3, 1)", "TRUNCATE orders"} {
+		client.MustRun(statement)
+		client.Expect(countInserts, "ERROR 0A000")
+		client.MustRun("SELECT pg_replication_slot_advance('warehouse', pg_current_wal_lsn())")
+	}
+}

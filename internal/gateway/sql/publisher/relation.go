@@ -17,6 +17,8 @@ type relation struct {
 	*catalog.Table
 	// columns and identity have table positions.
 	columns, identity []int
+	// columnListError is set if the publications disagree. As in PostgreSQL, only a change of the table in that state fails.
+	columnListError error
 	// filters has the published operations. The value is nil for all rows.
 	filters map[catalog.Operation]expr.Expr
 	// depth is greater than that of the tables that the foreign keys refer to, unless they form a cycle.
@@ -82,7 +84,7 @@ func (s *relationSet) buildRelation(definition catalog.PublishedDefinition) (_ *
 			continue
 		}
 		if r.columns != nil && !slices.Equal(r.columns, member.ListColumns(table)) {
-			return nil, sqlerror.Newf(pgerrcode.FeatureNotSupported, `cannot use different column lists for table "%s" in different publications`, table.GetKey())
+			r.columnListError = sqlerror.Newf(pgerrcode.FeatureNotSupported, `cannot use different column lists for table "%s" in different publications`, table.GetKey())
 		}
 		r.columns = member.ListColumns(table)
 		for _, operation := range member.Operations {
