@@ -3,6 +3,7 @@ package transaction_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,9 +16,18 @@ func TestContendedKeysAreListed(t *testing.T) {
 	f := escrowFixture{t, c, sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1]), sqltest.Connect(t, c.DSNs[0])}
 	f.a.MustRun(strings.ReplaceAll(stockDefinition, "@", "stock") + enableEscrow + ", ADD UNIQUE (name); CREATE ROLE observer")
 	f.a.MustRun("BEGIN;" + takeFive + "; INSERT INTO stock (id, name) VALUES (4, 'secret')")
-	f.expectBlocked(f.c, takeOne)
+	// On a busy machine a short timeout can end before its wait has begun.
+	repeatUntilListed := func(keyCount string, run func()) {
+		require.Eventually(t, func() bool {
+			run()
+			return f.b.Run("SELECT count(*) FROM ordex_contention") == keyCount
+		}, sqltest.Timeout, time.Millisecond)
+	}
+	repeatUntilListed("1", func() { f.expectBlocked(f.c, takeOne) })
 	// Meta never learns of so short a wait.
-	f.c.Expect("SET LOCAL lock_timeout = 2; INSERT INTO stock (id, name) VALUES (5, 'secret')", "SET\nERROR 55P03")
+	repeatUntilListed("2", func() {
+		f.c.Expect("SET LOCAL lock_timeout = 2; INSERT INTO stock (id, name) VALUES (5, 'secret')", "SET\nERROR 55P03")
+	})
 	getOutput := f.startBlocked(f.b, "DELETE FROM stock WHERE id = 1")
 	const listWaiters = "SELECT relation::regclass, key FROM pg_locks WHERE NOT granted"
 	f.c.WaitUntil(listWaiters, "stock|(id)=(1)")
