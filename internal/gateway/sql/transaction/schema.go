@@ -77,7 +77,7 @@ func (t *Transaction) BeginTableLoad(ctx context.Context, tableID uint32) (*cata
 	if err := t.checkEmptiedTable(ctx, table); err != nil {
 		return table, err
 	}
-	t.effects.written.tables = append(t.effects.written.tables, table)
+	t.effects.written.addTable(table)
 	t.BeginWrites(kv.Statement{IsPlainInsert: true})
 	return table, t.schemaChanges.StageIndexes(ctx)
 }

@@ -21,7 +21,7 @@ const bulkWriteBytes, pacedRowCount = 256 << 10, 64
 
 // writeSet describes the rows that a transaction has written or locked. Their keys are in its kv.Transaction.
 type writeSet struct {
-	// tables has each version of a table that a statement has used.
+	// tables has the versions of a table that statements have used, without those that addTable has replaced.
 	tables              []*catalog.Table
 	sizeBytes, rowCount int
 	published           publishedWrites
@@ -29,6 +29,24 @@ type writeSet struct {
 
 func (s *writeSet) hasTable(tableID uint32) bool {
 	return slices.ContainsFunc(s.tables, func(table *catalog.Table) bool { return table.ID == tableID })
+}
+
+// addTable adds a version of a table. It replaces the last one, unless that is the first or has an index that table lacks,
+// so that a migration does not keep a descriptor for each of its steps. Savepoints share the previous slice.
+func (s *writeSet) addTable(table *catalog.Table) {
+	if slices.Contains(s.tables, table) {
+		return
+	}
+	firstIndex := slices.IndexFunc(s.tables, func(other *catalog.Table) bool { return other.ID == table.ID })
+	for index := len(s.tables) - 1; firstIndex >= 0 && index > firstIndex; index-- {
+		if last := s.tables[index]; last.ID != table.ID {
+			continue
+		} else if !slices.ContainsFunc(last.Indexes, func(old *catalog.Index) bool { return table.FindIndexByID(old.ID) == nil }) {
+			s.tables = slices.Concat(s.tables[:index], s.tables[index+1:])
+		}
+		break
+	}
+	s.tables = append(s.tables, table)
 }
 
 // findTable returns the table that has the index of key, or nil.
@@ -109,7 +127,7 @@ func (t *Transaction) UseTable(ctx context.Context, table *catalog.Table, use Ta
 		t.statement.lockedTableIDs = appendUnique(t.statement.lockedTableIDs, table.ID)
 		t.lockedTableIDs = appendUnique(t.lockedTableIDs, table.ID)
 	}
-	t.effects.written.tables = appendUnique(t.effects.written.tables, table)
+	t.effects.written.addTable(table)
 	switch {
 	case t.HasChangedTable(table):
 	case isWritten || t.services.Client.Node.GetClusterVersion() < version.Correctness:
