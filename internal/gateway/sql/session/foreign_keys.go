@@ -48,5 +48,8 @@ func (p *portal) runSetConstraints(node *pg.ConstraintsSetStmt, isLast bool) err
 	for _, constraint := range node.Constraints {
 		names = append(names, constraint.GetRangeVar().Relname)
 	}
-	return p.transaction.SetConstraints(p.getContext(), names, node.Deferred)
+	if err := p.transaction.SetConstraints(p.getContext(), names, node.Deferred); err != nil {
+		return err
+	}
+	return p.reserveState(0)
 }

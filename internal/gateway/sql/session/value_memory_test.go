@@ -119,3 +119,12 @@ func TestUpsertOfWideRowFitsDefaultBudget(t *testing.T) {
 		client.Expect("INSERT INTO documents VALUES (1, repeat('x', "+byteCount+")) ON CONFLICT (id) DO UPDATE SET body = excluded.body", "INSERT 0 1")
 	}
 }
+
+func TestSavepointsAreChargedForCheckedKeys(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t, "--memory-limit=128MiB").DSNs[0])
+	client.MustRun(`CREATE TABLE pages (url text PRIMARY KEY); CREATE TABLE visits (url text REFERENCES pages DEFERRABLE INITIALLY DEFERRED);
+		INSERT INTO pages SELECT repeat(md5(i::text), 30) FROM generate_series(1, 1000) i`)
+	const batch = "INSERT INTO visits TABLE pages; SAVEPOINT batch; SET CONSTRAINTS ALL IMMEDIATE; SET CONSTRAINTS ALL DEFERRED; "
+	require.Contains(t, client.Run("BEGIN; "+strings.Repeat(batch, 130)), "ERROR 53000")
+}

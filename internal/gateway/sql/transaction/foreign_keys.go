@@ -53,7 +53,12 @@ func (t *Transaction) SetConstraints(ctx context.Context, names []string, isDefe
 	if err != nil {
 		return err
 	}
-	return t.effects.foreignKeys.SetConstraints(foreignKeyHost{t, ctx}, schema, names, isDeferred)
+	previousBytes := t.effects.foreignKeys.GetSizeBytes()
+	err = t.effects.foreignKeys.SetConstraints(foreignKeyHost{t, ctx}, schema, names, isDeferred)
+	if checkedBytes := previousBytes - t.effects.foreignKeys.GetSizeBytes(); checkedBytes > 0 && err == nil {
+		t.retainCheckedKeys(checkedBytes)
+	}
+	return err
 }
 
 // checkDeferredConstraints works on a copy of the queue, so that a retry of the transaction defers the same checks.

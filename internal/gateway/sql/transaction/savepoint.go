@@ -35,6 +35,8 @@ type savepoint struct {
 	schemaChanges *ddl.Savepoint
 	// totalBytes is the memory of this savepoint and the earlier ones.
 	totalBytes int
+	// deferredKeyBytes is the memory of its deferred checks that the transaction still counts as its own.
+	deferredKeyBytes int
 }
 
 // saveComponents lists all state that a savepoint restores, apart from the catalog.
@@ -71,7 +73,7 @@ func (t *Transaction) AddSavepoint(ctx context.Context, name string) (err error)
 	if len(t.savepoints) >= maxSavepointCount {
 		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "a transaction can have at most %d unreleased savepoints", maxSavepointCount)
 	}
-	added := savepoint{name: name, settings: t.settings.GetSavepoint()}
+	added := savepoint{name: name, settings: t.settings.GetSavepoint(), deferredKeyBytes: t.effects.foreignKeys.GetSizeBytes()}
 	if t.schemaChanges != nil {
 		added.schemaChanges, err = t.schemaChanges.TakeSavepoint(ctx)
 		if err != nil {
@@ -104,6 +106,15 @@ func (t *Transaction) GetSavepointBytes() int {
 		return 0
 	}
 	return t.savepoints[len(t.savepoints)-1].totalBytes
+}
+
+// retainCheckedKeys charges the savepoints for checkedBytes of keys that have left the transaction's deferred checks, but not theirs.
+func (t *Transaction) retainCheckedKeys(checkedBytes int) {
+	for i := range t.savepoints {
+		saved := &t.savepoints[i]
+		retainedBytes := min(saved.deferredKeyBytes, checkedBytes)
+		saved.totalBytes, saved.deferredKeyBytes = saved.totalBytes+retainedBytes, saved.deferredKeyBytes-retainedBytes
+	}
 }
 
 func (t *Transaction) findSavepoint(name string) (index int, err error) {
