@@ -2,6 +2,7 @@ package transaction_test
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -45,6 +46,7 @@ func TestDeferredWrites(t *testing.T) {
 	t.Run("WaiterWithLockTimeoutKeepsItsPosition", f.testPositionWithLockTimeout)
 	t.Run("RestartReturnsTheKeysThatItHasLocked", f.testRestartReturnsLockedKeys)
 	t.Run("RestartReleasesTheKeysThatItDoesNotReturn", f.testRestartReleasesUnusedKeys)
+	t.Run("LoggedClaimSkipsManyKeysAtOnce", f.testLoggedClaimSkipsManyKeys)
 	t.Run("RepeatedRequestKeepsItsKeys", f.testRepeatedRequestKeepsKeys)
 	t.Run("EndedHolderCausesNoLockOfALaterKey", f.testEndedHolder)
 	t.Run("LostLocksFailTheCommit", f.testLostLocks)
@@ -427,6 +429,42 @@ func (f writeFixture) testRestartReleasesUnusedKeys(t *testing.T) {
 	require.NoError(t, writes.RollBackTo(t.Context(), kv.Savepoint{}))
 	require.NoError(t, tryLock(returned))
 	require.NoError(t, writes.Commit(t.Context()))
+}
+
+// The claim has too many locks for the memory of leaders, where those of the holder are.
+func (f writeFixture) testLoggedClaimSkipsManyKeys(t *testing.T) {
+	const earlierCount, heldCount, mode = 16 << 10, 500, storepb.LockMode_LOCK_MODE_UPDATE
+	index := kvtest.CreateIndex(t, f.client, 1)
+	keys := make([][]byte, earlierCount+heldCount+1)
+	for i := range keys {
+		keys[i] = index.MakeKey(i)
+	}
+	var prepareCount atomic.Int32
+	proxy := kvtest.StartFaultProxy(t)
+	proxy.Inject(func(_ string, method transport.Method) kvtest.Fault {
+		if method == storepb.MethodPrepare {
+			prepareCount.Add(1)
+		}
+		return kvtest.Fault{}
+	})
+	client := kvtest.OpenClient(t, f.cluster, proxy, kv.Config{})
+	claim, holder := client.BeginTransaction(kvtest.BeginReader(t, client)), f.client.BeginTransaction(kvtest.BeginReader(t, f.client))
+	claim.BeginStatement(readCommitted)
+	for batch := range slices.Chunk(keys[:earlierCount], 1024) {
+		_, err := claim.LockAvailable(t.Context(), batch, mode, len(batch))
+		require.NoError(t, err)
+	}
+	holder.BeginStatement(readCommitted)
+	_, err := holder.LockAvailable(t.Context(), keys[earlierCount:], mode, heldCount)
+	require.NoError(t, err)
+
+	prepareCount.Store(0)
+	indexes, err := claim.LockAvailable(t.Context(), keys[earlierCount:], mode, 1)
+	require.NoError(t, err)
+	require.Equal(t, []int{heldCount}, indexes)
+	require.Less(t, prepareCount.Load(), int32(heldCount/10))
+	require.NoError(t, claim.RollBackTo(t.Context(), kv.Savepoint{}))
+	require.NoError(t, holder.RollBackTo(t.Context(), kv.Savepoint{}))
 }
 
 func (f writeFixture) testRepeatedRequestKeepsKeys(t *testing.T) {

@@ -76,7 +76,7 @@ func (t *Transaction) dropChangedClaims(ctx context.Context, mode storepb.LockMo
 	if err := t.waitForTasks(ctx, 0); err != nil {
 		return err
 	}
-	r, search := &t.statement.reservation, &lockSearch{statement: t.statement, mode: mode}
+	r, search := &t.statement.reservation, &lockSearch{statement: t.statement, mode: mode, needsExamination: true}
 	r.areVersionsChecked, search.statement.readTimestamp = true, t.waiter.earlierClaims.readTimestamp
 	var keys [][]byte
 	for _, key := range slices.Sorted(maps.Keys(r.pendingKeys)) {
@@ -87,9 +87,6 @@ func (t *Transaction) dropChangedClaims(ctx context.Context, mode storepb.LockMo
 	requests, err := f.buildLockRequests(search, candidates, ranks, maxCount)
 	if err != nil {
 		return err
-	}
-	for _, request := range requests {
-		request.skipLocked.RankLimit = 0
 	}
 	if err := f.sendRequests(ctx, requests); err != nil {
 		return err

@@ -40,6 +40,8 @@ type lockSearch struct {
 	isLocked map[string]bool
 	// examinedTerms has the groups whose leader of that term has found all their other keys available.
 	examinedTerms map[uint32]uint64
+	// needsExamination makes the next round only report the unavailable keys. A prepare is refused for just the first that is locked in a leader's memory.
+	needsExamination bool
 }
 
 // claimedKeys has the keys that LockAvailable has returned in one attempt of a statement.
@@ -285,7 +287,7 @@ func (c *Client) getLatestTimestamp(ctx context.Context) (uint64, error) {
 func (t *Transaction) tryLocks(ctx context.Context, search *lockSearch, keys [][]byte, maxCount int) error {
 	t.hasTriedClaim, t.waiter.claimTime = true, cmp.Or(t.waiter.claimTime, monotonic.Now())
 	candidates, ranks, maxCount := listCandidates(keys, maxCount, search.isLocked)
-	f := &flush{transaction: t, statement: search.statement, sequence: t.takeSequence(), isUnlogged: t.mayAcquire(maxCount)}
+	f := &flush{transaction: t, statement: search.statement, sequence: t.takeSequence(), isUnlogged: search.needsExamination || t.mayAcquire(maxCount)}
 	if !f.isUnlogged {
 		t.statement.flushedKeyCount += maxCount
 	}
@@ -297,7 +299,8 @@ func (t *Transaction) tryLocks(ctx context.Context, search *lockSearch, keys [][
 		return err
 	}
 	// A repeated or misrouted request may have locked more keys than it reports. Only those in memory can be released without the others.
-	hasUnreportedLocks := f.hasUnansweredAttempt || slices.ContainsFunc(requests, (*writeRequest).needsRerouting)
+	hasUnreportedLocks := !search.needsExamination && (f.hasUnansweredAttempt || slices.ContainsFunc(requests, (*writeRequest).needsRerouting))
+	search.needsExamination = !f.isUnlogged && t.usesLockTables && !t.areLockTablesFull.Load() && slices.ContainsFunc(requests, (*writeRequest).isBlocked)
 	isValid, areSkipsCurrent := f.isUnlogged || !hasUnreportedLocks, make([]bool, len(requests))
 	for index, request := range requests {
 		if areSkipsCurrent[index], err = f.checkSkippedKeys(ctx, search, request); err != nil {
@@ -358,6 +361,7 @@ func listCandidates(keys [][]byte, maxCount int, isLocked map[string]bool) ([][]
 
 // buildLockRequests ranks candidates by their order. A group may lock only keys among the first maxCount, and reports on the others:
 // groups cannot count together, and the holder of an earlier key may have ended. Neither applies to the leading keys of an examined group.
+// With needsExamination they lock none.
 func (f *flush) buildLockRequests(search *lockSearch, candidates [][]byte, ranks map[string]uint32, maxCount int) ([]*writeRequest, error) {
 	f.buffer.writes = make([]bufferedWrite, 0, len(candidates))
 	for _, key := range candidates {
@@ -381,7 +385,9 @@ func (f *flush) buildLockRequests(search *lockSearch, candidates [][]byte, ranks
 		rankLimit++
 	}
 	for _, request := range requests {
-		request.skipLocked.RankLimit = uint32(max(rankLimit, maxCount))
+		if !search.needsExamination {
+			request.skipLocked.RankLimit = uint32(max(rankLimit, maxCount))
+		}
 	}
 	return requests, err
 }
