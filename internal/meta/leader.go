@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/meta/lockqueue"
@@ -27,6 +28,7 @@ type leader struct {
 	relays     *semaphore.Weighted
 	stores     *storeTracker
 	balancer   *ranges.Balancer
+	tracer     *ranges.MoveTracer
 	lockQueues *lockqueue.Queues
 	// oldestOpenSnapshot is what the GC watermark would be if history were retained only for the reads that are open.
 	oldestOpenSnapshot atomic.Uint64
@@ -97,6 +99,10 @@ func (s *server) runLeaderTasks(ctx context.Context, history *historyWatch, isFi
 	}
 	l := &leader{server: s, history: history, gateways: newGatewayTracker(now), relays: semaphore.NewWeighted(maxRelayCount), stores: stores, balancer: ranges.NewBalancer(cluster, s.config.Balancer)}
 	l.gateways.isFirstLeader = isFirstLeader
+	l.tracer = &ranges.MoveTracer{ListReplicas: stores.listReplicas, ReadSavedList: func(ctx context.Context, storeID uint32) (*storepb.DroppedGroups, bool) {
+		reply := s.inspectReplica(ctx, s.machine.GetView().Topology.GetStore(storeID).GetAddress(), 0)
+		return reply.GetDroppedGroups(), reply != nil
+	}}
 	l.lockQueues = lockqueue.New(s.machine.GetStatuses)
 	s.leader.Store(l)
 	defer s.leader.Store(nil)
@@ -139,9 +145,10 @@ func (s *server) runLeaderTasks(ctx context.Context, history *historyWatch, isFi
 		repeatTask(ctx, "monitoring slots", metapb.HeartbeatInterval, (&slotMonitor{leader: l}).checkSlots)
 	})
 	tasks.Go(func() {
-		repeatTask(ctx, "reopening recovered groups", metapb.HeartbeatInterval/2, func(ctx context.Context, _ time.Time) error { return ranges.ReopenGroups(ctx, cluster) })
+		repeatTask(ctx, "reopening recovered groups", metapb.HeartbeatInterval/2, func(ctx context.Context, _ time.Time) error { return ranges.ReopenGroups(ctx, cluster, l.tracer) })
 	})
 	tasks.Go(func() { repeatTask(ctx, "assigning moved replicas", metapb.HeartbeatInterval, l.assignMovedReplicas) })
+	tasks.Go(func() { repeatTask(ctx, "emptying dropped groups", metapb.HeartbeatInterval, l.emptyDroppedGroups) })
 	tasks.Wait()
 }
 

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ordex.invalid/ordex.git/internal/api/commitclock"
+	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
 	"ordex.invalid/ordex.git/internal/meta/placement"
@@ -48,10 +49,14 @@ func (s *server) previewMember(ctx context.Context, _ *metapb.Empty) (*metapb.Me
 	return preview, nil
 }
 
+func (s *server) getUncheckedEpoch(groupID uint32) uint32 {
+	return s.machine.GetRecovery().GetUncheckedEpochs()[groupID]
+}
+
 // describeRecovery returns nil unless a recovery is unfinished.
-func (s *server) describeRecovery() *metapb.Recovery {
-	recovery := s.machine.GetRecovery()
-	for _, table := range s.machine.GetView().Catalog.Tables {
+func (l *leader) describeRecovery() *metapb.Recovery {
+	recovery := l.machine.GetRecovery()
+	for _, table := range l.machine.GetView().Catalog.Tables {
 		if table.IsUnverified && recovery != nil {
 			recovery.UnverifiedTableCount++
 		}
@@ -59,6 +64,7 @@ func (s *server) describeRecovery() *metapb.Recovery {
 	if !recovery.IsUnfinished() {
 		return nil
 	}
+	recovery.HasUntracedMoves = l.tracer.NeedsAcceptance(recovery)
 	return recovery
 }
 
@@ -76,6 +82,9 @@ func (l *leader) beginRecovery(ctx context.Context, request *metapb.BeginRecover
 				found := l.findSurvivors(ctx, group.Id, slices.Concat(group.StoreIds, group.TargetStoreIds))
 				if !loss.IsAbandoned && len(found.Replicas) == 0 && !found.IsComplete {
 					hasSilentSurvivor.Store(true)
+				}
+				if !loss.IsAbandoned && found.MayBeReplaced(l.getUncheckedEpoch(group.Id), placement.ReplicaCount) {
+					confirmed[index], found.Position = loss, found.GetLastPosition()
 				}
 				if loss.IsAbandoned && len(found.Replicas) == 0 || !loss.IsAbandoned && found.Position != (directory{l.server}).GetRequiredPosition(group.Id) {
 					confirmed[index] = loss
@@ -108,18 +117,61 @@ func (l *leader) beginRecovery(ctx context.Context, request *metapb.BeginRecover
 			}
 		}
 	}
+	if request.AcceptsUntracedMoves {
+		l.tracer.Accept(l.machine.GetRecovery())
+	}
 	return &metapb.Empty{}, nil
 }
 
-// assignLiveStores replaces the stores of an abandoned group, which placement does not repair since none has a replica to copy.
-func (l *leader) assignLiveStores(ctx context.Context, groupID uint32) error {
-	topology := l.machine.GetView().Topology
-	var storeIDs []uint32
+// emptyDroppedGroups continues the silent groups that lost entries have dropped, like the survey does if a store runs in time.
+func (l *leader) emptyDroppedGroups(ctx context.Context, _ time.Time) error {
+	recovery, topology := l.machine.GetRecovery(), l.machine.GetView().Topology
+	liveIDs := listActiveStoreIDs(topology)
+	if recovery.GetLostHistory() == nil || len(liveIDs) < placement.ReplicaCount {
+		return nil
+	}
+	command := &metapb.BeginRecoveryCommand{}
+	for _, groupID := range l.tracer.ListDroppedGroupIDs(recovery) {
+		group, survivor := topology.GetGroup(groupID), recovery.FindSurvivor(groupID)
+		if survivor == nil || l.supervisor.GetGroupStatus(groupID).LeaderStoreID != 0 {
+			continue
+		}
+		replicas := l.findSurvivors(ctx, groupID, liveIDs).Replicas
+		// Its recorded stores may have been removed.
+		if !containsAll(liveIDs, group.StoreIds) {
+			if err := l.replaceGroupStores(ctx, group.GroupRecord, chooseStoreIDs(replicas, liveIDs)); err != nil {
+				return err
+			}
+		}
+		if survivor.Index > 0 && len(replicas) == 0 {
+			command.Losses = append(command.Losses, &metapb.GroupLoss{Required: group.GetRequiredPosition(), Survivor: &metapb.Position{GroupId: groupID}, IsAbandoned: true})
+		}
+	}
+	if len(command.Losses) == 0 {
+		return nil
+	}
+	_, err := l.beginRecovery(ctx, command)
+	return err
+}
+
+func containsAll(storeIDs, expectedIDs []uint32) bool {
+	return !slices.ContainsFunc(expectedIDs, func(storeID uint32) bool { return !slices.Contains(storeIDs, storeID) })
+}
+
+// listActiveStoreIDs returns the live stores that can take replicas.
+func listActiveStoreIDs(topology *feed.Topology) (storeIDs []uint32) {
 	for _, store := range topology.ListStores() {
 		if store.Live && store.Membership == metapb.Membership_MEMBERSHIP_ACTIVE {
 			storeIDs = append(storeIDs, store.Id)
 		}
 	}
+	return storeIDs
+}
+
+// assignLiveStores replaces the stores of an abandoned group, which placement does not repair since none has a replica to copy.
+func (l *leader) assignLiveStores(ctx context.Context, groupID uint32) error {
+	topology := l.machine.GetView().Topology
+	storeIDs := listActiveStoreIDs(topology)
 	if len(storeIDs) < placement.ReplicaCount {
 		return fmt.Errorf("group %d needs %d live stores, but the cluster has %d", groupID, placement.ReplicaCount, len(storeIDs))
 	}
@@ -149,7 +201,10 @@ func (l *leader) assignMovedReplicas(ctx context.Context, _ time.Time) error {
 			replicas, assignedIDs := l.findSurvivors(ctx, groupID, liveIDs).Replicas, slices.Concat(group.StoreIds, group.TargetStoreIds)
 			unassigned := slices.DeleteFunc(slices.Clone(replicas), func(replica replication.Response) bool { return slices.Contains(assignedIDs, replica.Node.ID) })
 			// Placement re-forms the group from a majority of assigned replicas. A report sees only those, so one must be the best.
-			if len(unassigned) == 0 || 2*(len(replicas)-len(unassigned)) > placement.ReplicaCount && slices.ContainsFunc(replicas, func(replica replication.Response) bool {
+			// An unchecked group waits for all its last voters to be assigned.
+			awaitsVoter := len(unassigned) > 0 && recovery.UncheckedEpochs[groupID] != 0 &&
+				(replication.Survivors{Replicas: replicas}).HasAllVoters(placement.ReplicaCount) && !containsAll(assignedIDs, chooseStoreIDs(replicas, nil))
+			if len(unassigned) == 0 || !awaitsVoter && 2*(len(replicas)-len(unassigned)) > placement.ReplicaCount && slices.ContainsFunc(replicas, func(replica replication.Response) bool {
 				return slices.Contains(assignedIDs, replica.Node.ID) && proto.Equal(replica.State.GetLast(), replicas[0].State.GetLast())
 			}) {
 				return nil

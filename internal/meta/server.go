@@ -74,6 +74,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	s.supervisor = placement.NewSupervisor(placement.Config{
 		Directory: directory{s}, Transport: s.node, InitialStoreCount: config.InitialStoreCount, RepairDelay: config.RepairDelay,
+		GetUncheckedEpoch: s.getUncheckedEpoch,
 	})
 	s.registerHandlers()
 	s.node.Serve()

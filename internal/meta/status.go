@@ -83,6 +83,10 @@ func (l *leader) getClusterStatus(ctx context.Context, _ *metapb.Empty) (*metapb
 	}
 	for _, group := range view.Topology.ListGroups() {
 		health := l.supervisor.GetGroupStatus(group.Id)
+		// 'ordex admin recover' of release 0.4 prints only this, and cannot end the wait.
+		if health.Problem == "" && status.Recovery.GetHasUntracedMoves() {
+			health.Problem = "its rows may have moved to unknown stores; run 'ordex admin recover' of this release"
+		}
 		status.Groups = append(status.Groups, &metapb.GroupStatus{
 			Record: group.GroupRecord, LeaderStoreId: health.LeaderStoreID, UnderReplicated: health.UnderReplicated,
 			Problem: health.Problem, SizeBytes: l.stores.getGroupReport(group.Id).GetSizeBytes(), RangeCount: rangeCounts[group.Id],

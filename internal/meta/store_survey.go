@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"maps"
-	"math/big"
 	"slices"
 	"sync"
 	"time"
@@ -159,14 +158,10 @@ func (s *storeSurvey) findDroppedGroups(ctx context.Context, view *feed.View, st
 // addUnreportedGroups returns records for the groups that lost entries have created and dropped. It adds their other silent groups to
 // holders if the search cannot find them among the destinations of moves: a dropped group has lost those, and older clusters ignore them.
 func (s *storeSurvey) addUnreportedGroups(holders map[uint32][]uint32, topology *feed.Topology, dropped *storepb.DroppedGroups) (records []*replicationpb.GroupRecord) {
-	awaitsAllGroups := s.machine.GetClusterVersion() < version.Correctness || slices.ContainsFunc(dropped.GroupIds, func(groupID uint32) bool {
-		group := topology.GetGroup(groupID)
-		return group == nil || !group.IsDropped
-	})
-	groupIDs := new(big.Int).SetBytes(dropped.GroupIdBitmap)
-	for groupID := uint32(len(topology.Groups)); int(groupID) < groupIDs.BitLen(); groupID++ {
+	awaitsAllGroups := s.machine.GetClusterVersion() < version.Correctness || ranges.HasNewlyDroppedGroup(dropped, topology)
+	for _, groupID := range ranges.ListGroupIDs(dropped) {
 		switch _, isReported := holders[groupID]; {
-		case isReported || groupIDs.Bit(int(groupID)) == 0:
+		case isReported || int(groupID) < len(topology.Groups):
 		case slices.Contains(dropped.GroupIds, groupID):
 			records = append(records, state.NewDroppedRecord(groupID, 1))
 		case awaitsAllGroups:
@@ -203,15 +198,17 @@ func hasSilentSource(groupID uint32, survivors map[uint32]replication.Survivors,
 func (s *storeSurvey) raiseSurvivorPositions(
 	command *metapb.BeginRecoveryCommand, survivors map[uint32]replication.Survivors, holders map[uint32][]uint32, destinations ranges.DestinationPositions,
 ) {
-	getLastPosition := func(found replication.Survivors) replication.Position {
-		last := found.Replicas[0].State.GetLast()
-		return replication.Position{Term: last.GetTerm(), Index: last.GetIndex()}
-	}
 	hasVersion := s.machine.GetClusterVersion() >= version.Correctness
-	// A group that is dropped, or whose replicas may lag, cannot name all its destinations.
+	// A group that is dropped or has yet to be found, or whose replicas may lag, cannot name all its destinations.
 	areDestinationsKnown := hasVersion && len(survivors) == len(command.Groups)
+	holders = maps.Clone(holders)
+	for groupID := range destinations {
+		if _, isSurveyed := holders[groupID]; !isSurveyed && s.machine.GetView().Topology.GetGroup(groupID) == nil {
+			areDestinationsKnown, holders[groupID] = false, nil
+		}
+	}
 	for groupID, found := range survivors {
-		if 2*len(found.Replicas) < placement.ReplicaCount || getLastPosition(found).Less(destinations[groupID]) {
+		if 2*len(found.Replicas) < placement.ReplicaCount || found.GetLastPosition().Less(destinations[groupID]) {
 			areDestinationsKnown = false
 		}
 	}
@@ -222,7 +219,7 @@ func (s *storeSurvey) raiseSurvivorPositions(
 		// No replica reaches this term. One that returns later, even with more entries, can have been replaced too.
 		unreachableTerm := uint64(replication.SurveyGroup(found.Replicas, position.Epoch()).Epoch+state.LostVersionCount) << 32
 		if len(found.Replicas) > 0 && found.Position == position && mayLackMovedKeys(found, holders, areDestinationsKnown) {
-			position = replication.Position{Term: unreachableTerm, Index: getLastPosition(found).Index + 1}
+			position = replication.Position{Term: unreachableTerm, Index: found.GetLastPosition().Index + 1}
 		} else if exists && len(found.Replicas) == 0 && hasSilentSource(survivor.GroupId, survivors, holders) {
 			position = replication.Position{Term: unreachableTerm, Index: max(position.Index, 1)}
 		}
@@ -269,6 +266,9 @@ func (s *storeSurvey) buildCommand(ctx context.Context) *metapb.BeginRecoveryCom
 			destinations.Add(applied.GetDestinations())
 			if !slices.Contains(dropped.GroupIds, groupID) {
 				survivors[groupID] = found
+				if len(found.Replicas) == 0 {
+					command.UncheckedGroupIds = append(command.UncheckedGroupIds, groupID)
+				}
 			}
 			command.Groups = append(command.Groups, buildSurveyedRecord(view.Topology, groupID, slices.Concat(storeIDs, reportingIDs), found.Replicas))
 			command.Losses = append(command.Losses, &metapb.GroupLoss{Survivor: &metapb.Position{GroupId: groupID, Term: position.Term, Index: position.Index}})

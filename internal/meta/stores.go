@@ -12,6 +12,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
+	"ordex.invalid/ordex.git/internal/api/replicationpb"
 	"ordex.invalid/ordex.git/internal/base/diskspace"
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/meta/placement"
@@ -37,7 +38,7 @@ type heartbeat struct {
 	latency              time.Duration
 	hasSlowDisk          bool
 	isStalled            bool
-	replicaCount         int
+	replicas             []*replicationpb.ReplicaReport
 	unreachableAddresses []string
 	rowLimits            *metapb.RowLimits
 }
@@ -52,7 +53,7 @@ func (t *storeTracker) record(request *metapb.HeartbeatRequest, now time.Time) {
 	t.heartbeats[request.StoreId] = heartbeat{
 		receivedAt: now, disk: diskspace.Usage{CapacityBytes: request.DiskCapacityBytes, AvailableBytes: request.DiskAvailableBytes},
 		latency: time.Duration(request.LatencyNanoseconds), hasSlowDisk: request.HasSlowDisk, isStalled: request.IsStalled,
-		replicaCount: len(request.Replicas.GetReplicas()), unreachableAddresses: request.UnreachableAddresses, rowLimits: request.RowLimits,
+		replicas: request.Replicas.GetReplicas(), unreachableAddresses: request.UnreachableAddresses, rowLimits: request.RowLimits,
 	}
 	for _, report := range request.Groups {
 		// A deposed leader may still report.
@@ -92,6 +93,19 @@ func (t *storeTracker) isLive(topology *feed.Topology, storeID uint32, now time.
 	return isReplicating(storeID) || t.isHeard(storeID, now) && slices.ContainsFunc(topology.ListGroups(), func(group *feed.Group) bool {
 		return slices.Contains(group.StoreIds, storeID) && !slices.ContainsFunc(group.StoreIds, isReplicating)
 	})
+}
+
+// listReplicas returns the replicas in the last heartbeat of each store that is heard, by store ID.
+func (t *storeTracker) listReplicas() map[uint32][]*replicationpb.ReplicaReport {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	replicas := map[uint32][]*replicationpb.ReplicaReport{}
+	for storeID, last := range t.heartbeats {
+		if time.Since(last.receivedAt) <= storeSilenceTimeout {
+			replicas[storeID] = last.replicas
+		}
+	}
+	return replicas
 }
 
 func (t *storeTracker) getDiskUsage(storeID uint32) diskspace.Usage {
@@ -176,6 +190,7 @@ func (l *leader) recordHeartbeat(_ context.Context, request *metapb.HeartbeatReq
 		Hints:               l.buildHints(),
 		Capture:             l.machine.GetCaptureSettings(),
 		RowLimits:           l.stores.rowLimits.Load(),
+		LostHistoryEnd:      l.machine.GetRecovery().GetLostHistory().GetEndTimestamp(),
 	}
 	if l.history.isConfirmed.Load() {
 		reply.Timestamp = view.Timestamp
@@ -213,7 +228,7 @@ func (l *leader) updateStores(ctx context.Context, now time.Time) error {
 			liveness.SilentStoreIds = append(liveness.SilentStoreIds, store.Id)
 		}
 		// A store that answers first deletes its replicas, which placement allows only for healthy groups.
-		isDeleting := store.Live && (!isLive || last.replicaCount > 0)
+		isDeleting := store.Live && (!isLive || len(last.replicas) > 0)
 		if store.Membership == metapb.Membership_MEMBERSHIP_DECOMMISSIONING && !isDeleting && topology.CountReplicas(store.Id) == 0 {
 			removal.StoreIds = append(removal.StoreIds, store.Id)
 		}

@@ -112,9 +112,10 @@ func (m *member) form(membership *replicationpb.Membership, command []byte) erro
 }
 
 func (m *member) describeState(required Position) *replicationpb.ReplicaState {
+	firstIndex, _ := m.log.FirstIndex()
 	return &replicationpb.ReplicaState{
 		Report: m.buildReport(), PromisedEpoch: m.log.GetPromisedEpoch(), Last: getLastPosition(m.log).encode(),
 		HoldsRequired: !m.applier.isHalted() && (m.log.Holds(required.Term, required.Index) || m.GetAppliedPosition().Covers(required)),
-		MetaRecord:    m.metaRecord, LastChange: m.findLastChange(),
+		MetaRecord:    m.metaRecord, LastChange: m.findLastChange(), FirstIndex: firstIndex,
 	}
 }

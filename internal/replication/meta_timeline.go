@@ -85,6 +85,19 @@ func (h *Host) superviseTimelines(replica *Replica) {
 	}
 }
 
+// GetFirstIndex returns the index of the first entry of the log.
+func (r *Replica) GetFirstIndex(ctx context.Context) (uint64, error) {
+	results := make(chan uint64, 1)
+	if err := r.host.runInLoop(ctx, func() error {
+		firstIndex, err := r.log.FirstIndex()
+		results <- firstIndex
+		return err
+	}); err != nil {
+		return 0, err
+	}
+	return <-results, nil
+}
+
 // ReadEntriesAfter returns the entries of the log that follow index, committed or not. It returns more than one only within maxBytes.
 func (r *Replica) ReadEntriesAfter(ctx context.Context, index, maxBytes uint64) ([]Entry, error) {
 	var entries []Entry

@@ -20,6 +20,9 @@ type Position struct {
 	Index uint64
 }
 
+// FirstPosition is that of the first entry of a new group.
+var FirstPosition = Position{Term: 1 << epochShift, Index: 1}
+
 // Epoch returns the group epoch in which the entry was created.
 func (p Position) Epoch() uint32 { return getEpoch(p.Term) }
 

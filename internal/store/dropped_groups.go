@@ -37,6 +37,12 @@ func (s *server) saveDroppedGroups(saved *storepb.DroppedGroups, reply *metapb.H
 		return saved
 	}
 	next := &storepb.DroppedGroups{Timestamp: reply.Timestamp, GroupIds: reply.DroppedGroupIds, GroupIdBitmap: reply.GroupIdBitmap, ClusterId: s.identity.ClusterID}
+	if saved != nil && saved.Timestamp < reply.LostHistoryEnd {
+		next.BeforeRecovery = proto.CloneOf(saved)
+		next.BeforeRecovery.BeforeRecovery = nil
+	} else if reply.LostHistoryEnd != 0 {
+		next.BeforeRecovery = saved.GetBeforeRecovery()
+	}
 	encoded, _ := proto.Marshal(next) // It fails only for a string.
 	encoded = binary.LittleEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
 	path := filepath.Join(s.config.DataDirectory, droppedGroupsFile)

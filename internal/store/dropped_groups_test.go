@@ -27,3 +27,14 @@ func TestStoreKeepsOnlyTheNewestIntactListOfItsClustersDroppedGroups(t *testing.
 	require.NoError(t, os.WriteFile(path, data, 0o600))
 	require.Nil(t, s.readDroppedGroups())
 }
+
+func TestStoreKeepsTheListOfALostHistoryDuringItsSearch(t *testing.T) {
+	s := &server{config: Config{DataDirectory: t.TempDir()}}
+	saved := s.saveDroppedGroups(nil, &metapb.HeartbeatReply{Timestamp: 20, DroppedGroupIds: []uint32{4}})
+	for _, timestamp := range []uint64{101, 102} {
+		saved = s.saveDroppedGroups(saved, &metapb.HeartbeatReply{Timestamp: timestamp, LostHistoryEnd: 100})
+		require.Equal(t, []uint32{4}, s.readDroppedGroups().BeforeRecovery.GetGroupIds())
+	}
+	s.saveDroppedGroups(saved, &metapb.HeartbeatReply{Timestamp: 103})
+	require.Nil(t, s.readDroppedGroups().BeforeRecovery)
+}

@@ -38,24 +38,43 @@ func (s *server) inspectReplica(ctx context.Context, request *storepb.InspectReq
 	if err := group.Inspect(request.Spans, reply); err != nil {
 		return nil, err
 	}
+	// A restarted replica applies its log, and deletes the moved keys, once its group has a leader.
 	if replica.GetLeader().ID == 0 {
-		reply.Destinations = slices.Concat(reply.Destinations, listLoggedDestinations(ctx, replica, applied.Index))
+		moves, _ := listLoggedMoves(ctx, replica, applied.Index)
+		for _, move := range moves {
+			if move.Destination != nil {
+				reply.Destinations = append(slices.Clip(reply.Destinations), move.Destination)
+			}
+		}
+	}
+	if request.LogStartIndex != 0 && replica.IsLeader() {
+		firstIndex, err := replica.GetFirstIndex(ctx)
+		if err != nil {
+			return nil, err
+		}
+		startIndex := max(request.LogStartIndex, firstIndex)
+		moves, isComplete := listLoggedMoves(ctx, replica, startIndex-1)
+		reply.IsLogComplete = isComplete && startIndex == request.LogStartIndex
+		for _, move := range moves {
+			if groupID := move.Move.DestinationGroupId; !slices.Contains(reply.LoggedGroupIds, groupID) {
+				reply.LoggedGroupIds = append(reply.LoggedGroupIds, groupID)
+			}
+		}
 	}
 	return reply, nil
 }
 
-// listLoggedDestinations returns those of the moves that end after appliedIndex. A restarted replica applies these entries, and
-// deletes the moved keys, once its group has a leader. It omits entries that have left the log.
-func listLoggedDestinations(ctx context.Context, replica *replication.Replica, appliedIndex uint64) (destinations []*storepb.Destination) {
+// listLoggedMoves returns the switched moves out of the group that end after index. It stops at an entry that has left the log.
+func listLoggedMoves(ctx context.Context, replica *replication.Replica, index uint64) (moves []*storepb.FinishMoveRequest, isComplete bool) {
 	const batchBytes = 1 << 20
-	for index := appliedIndex; ; {
+	for {
 		entries, err := replica.ReadEntriesAfter(ctx, index, batchBytes)
 		if err != nil || len(entries) == 0 {
-			return destinations
+			return moves, err == nil
 		}
 		for _, entry := range entries {
-			if destination := mvcc.DecodeDestination(replica.GroupID(), entry.Data); destination != nil {
-				destinations = append(destinations, destination)
+			if move := mvcc.DecodeSwitchedMove(replica.GroupID(), entry.Data); move != nil {
+				moves = append(moves, move)
 			}
 			index = entry.Position.Index
 		}

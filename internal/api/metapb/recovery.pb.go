@@ -47,9 +47,16 @@ type Recovery struct {
 	// known_timestamp is meta's last before its loss, while groups are searched for that. From cluster version 5 on.
 	KnownTimestamp uint64 `protobuf:"varint,11,opt,name=known_timestamp,json=knownTimestamp,proto3" json:"known_timestamp,omitempty"`
 	// min_store_id exceeds the IDs of the stores that only lost entries have registered. From cluster version 5 on.
-	MinStoreId    uint32 `protobuf:"varint,12,opt,name=min_store_id,json=minStoreId,proto3" json:"min_store_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinStoreId uint32 `protobuf:"varint,12,opt,name=min_store_id,json=minStoreId,proto3" json:"min_store_id,omitempty"`
+	// unchecked_epochs has the first epoch after meta's loss of each closed group whose replicas the survey has not seen.
+	// Only the leader and 'ordex admin recover' read it, so a member of 0.4 may lack it.
+	UncheckedEpochs map[uint32]uint32 `protobuf:"bytes,13,rep,name=unchecked_epochs,json=uncheckedEpochs,proto3" json:"unchecked_epochs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// lost_history is set while groups are searched after meta's loss. A member of 0.4 may lack it too.
+	LostHistory *LostHistory `protobuf:"bytes,14,opt,name=lost_history,json=lostHistory,proto3" json:"lost_history,omitempty"`
+	// has_untraced_moves is set only in a ClusterStatus. The search then waits for accepts_untraced_moves.
+	HasUntracedMoves bool `protobuf:"varint,15,opt,name=has_untraced_moves,json=hasUntracedMoves,proto3" json:"has_untraced_moves,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -166,6 +173,108 @@ func (x *Recovery) GetMinStoreId() uint32 {
 	return 0
 }
 
+func (x *Recovery) GetUncheckedEpochs() map[uint32]uint32 {
+	if x != nil {
+		return x.UncheckedEpochs
+	}
+	return nil
+}
+
+func (x *Recovery) GetLostHistory() *LostHistory {
+	if x != nil {
+		return x.LostHistory
+	}
+	return nil
+}
+
+func (x *Recovery) GetHasUntracedMoves() bool {
+	if x != nil {
+		return x.HasUntracedMoves
+	}
+	return false
+}
+
+// LostHistory delimits the entries that meta has lost.
+type LostHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// start_timestamp is meta's last before those entries, and end_timestamp its first after them.
+	StartTimestamp uint64 `protobuf:"varint,1,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
+	EndTimestamp   uint64 `protobuf:"varint,2,opt,name=end_timestamp,json=endTimestamp,proto3" json:"end_timestamp,omitempty"`
+	// min_group_id is the lowest ID that they can have given to a new group.
+	MinGroupId uint32 `protobuf:"varint,3,opt,name=min_group_id,json=minGroupId,proto3" json:"min_group_id,omitempty"`
+	// is_before_upgrade means that release 0.4, which records no destinations of moves, can have written them.
+	IsBeforeUpgrade bool `protobuf:"varint,4,opt,name=is_before_upgrade,json=isBeforeUpgrade,proto3" json:"is_before_upgrade,omitempty"`
+	// required_indexes has, by group ID, a log index that precedes all their moves. It is set only with is_before_upgrade.
+	RequiredIndexes map[uint32]uint64 `protobuf:"bytes,5,rep,name=required_indexes,json=requiredIndexes,proto3" json:"required_indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *LostHistory) Reset() {
+	*x = LostHistory{}
+	mi := &file_internal_api_metapb_recovery_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostHistory) ProtoMessage() {}
+
+func (x *LostHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_recovery_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostHistory.ProtoReflect.Descriptor instead.
+func (*LostHistory) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_recovery_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LostHistory) GetStartTimestamp() uint64 {
+	if x != nil {
+		return x.StartTimestamp
+	}
+	return 0
+}
+
+func (x *LostHistory) GetEndTimestamp() uint64 {
+	if x != nil {
+		return x.EndTimestamp
+	}
+	return 0
+}
+
+func (x *LostHistory) GetMinGroupId() uint32 {
+	if x != nil {
+		return x.MinGroupId
+	}
+	return 0
+}
+
+func (x *LostHistory) GetIsBeforeUpgrade() bool {
+	if x != nil {
+		return x.IsBeforeUpgrade
+	}
+	return false
+}
+
+func (x *LostHistory) GetRequiredIndexes() map[uint32]uint64 {
+	if x != nil {
+		return x.RequiredIndexes
+	}
+	return nil
+}
+
 // GroupLoss replaces the required position of a group. It applies only while that has not changed.
 type GroupLoss struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -180,7 +289,7 @@ type GroupLoss struct {
 
 func (x *GroupLoss) Reset() {
 	*x = GroupLoss{}
-	mi := &file_internal_api_metapb_recovery_proto_msgTypes[1]
+	mi := &file_internal_api_metapb_recovery_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -192,7 +301,7 @@ func (x *GroupLoss) String() string {
 func (*GroupLoss) ProtoMessage() {}
 
 func (x *GroupLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_recovery_proto_msgTypes[1]
+	mi := &file_internal_api_metapb_recovery_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -205,7 +314,7 @@ func (x *GroupLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLoss.ProtoReflect.Descriptor instead.
 func (*GroupLoss) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_recovery_proto_rawDescGZIP(), []int{1}
+	return file_internal_api_metapb_recovery_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GroupLoss) GetRequired() *Position {
@@ -229,7 +338,7 @@ func (x *GroupLoss) GetIsAbandoned() bool {
 	return false
 }
 
-// BeginRecoveryCommand closes groups. Fields 2 to 4 are set exactly if meta is behind.
+// BeginRecoveryCommand closes groups. Fields 2 to 4 and 6 are set only if meta is behind.
 type BeginRecoveryCommand struct {
 	state            protoimpl.MessageState       `protogen:"open.v1"`
 	Losses           []*GroupLoss                 `protobuf:"bytes,1,rep,name=losses,proto3" json:"losses,omitempty"`
@@ -238,14 +347,18 @@ type BeginRecoveryCommand struct {
 	// newest_timestamp is the highest that a store has seen.
 	NewestTimestamp uint64 `protobuf:"varint,4,opt,name=newest_timestamp,json=newestTimestamp,proto3" json:"newest_timestamp,omitempty"`
 	// kept_tables are new tables, each with the primary index of a ReplacedTable as its only one.
-	KeptTables    []*Table `protobuf:"bytes,5,rep,name=kept_tables,json=keptTables,proto3" json:"kept_tables,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeptTables []*Table `protobuf:"bytes,5,rep,name=kept_tables,json=keptTables,proto3" json:"kept_tables,omitempty"`
+	// unchecked_group_ids lists those of searched_group_ids of which no replica has answered.
+	UncheckedGroupIds []uint32 `protobuf:"varint,6,rep,packed,name=unchecked_group_ids,json=uncheckedGroupIds,proto3" json:"unchecked_group_ids,omitempty"`
+	// accepts_untraced_moves lets the search end although keys may have moved to unknown groups. The leader does not log it.
+	AcceptsUntracedMoves bool `protobuf:"varint,7,opt,name=accepts_untraced_moves,json=acceptsUntracedMoves,proto3" json:"accepts_untraced_moves,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *BeginRecoveryCommand) Reset() {
 	*x = BeginRecoveryCommand{}
-	mi := &file_internal_api_metapb_recovery_proto_msgTypes[2]
+	mi := &file_internal_api_metapb_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -257,7 +370,7 @@ func (x *BeginRecoveryCommand) String() string {
 func (*BeginRecoveryCommand) ProtoMessage() {}
 
 func (x *BeginRecoveryCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_recovery_proto_msgTypes[2]
+	mi := &file_internal_api_metapb_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -270,7 +383,7 @@ func (x *BeginRecoveryCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRecoveryCommand.ProtoReflect.Descriptor instead.
 func (*BeginRecoveryCommand) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_recovery_proto_rawDescGZIP(), []int{2}
+	return file_internal_api_metapb_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BeginRecoveryCommand) GetLosses() []*GroupLoss {
@@ -308,6 +421,20 @@ func (x *BeginRecoveryCommand) GetKeptTables() []*Table {
 	return nil
 }
 
+func (x *BeginRecoveryCommand) GetUncheckedGroupIds() []uint32 {
+	if x != nil {
+		return x.UncheckedGroupIds
+	}
+	return nil
+}
+
+func (x *BeginRecoveryCommand) GetAcceptsUntracedMoves() bool {
+	if x != nil {
+		return x.AcceptsUntracedMoves
+	}
+	return false
+}
+
 // AdvanceRecoveryCommand records finished steps of the Recovery with timestamp.
 type AdvanceRecoveryCommand struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -329,7 +456,7 @@ type AdvanceRecoveryCommand struct {
 
 func (x *AdvanceRecoveryCommand) Reset() {
 	*x = AdvanceRecoveryCommand{}
-	mi := &file_internal_api_metapb_recovery_proto_msgTypes[3]
+	mi := &file_internal_api_metapb_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +468,7 @@ func (x *AdvanceRecoveryCommand) String() string {
 func (*AdvanceRecoveryCommand) ProtoMessage() {}
 
 func (x *AdvanceRecoveryCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_recovery_proto_msgTypes[3]
+	mi := &file_internal_api_metapb_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +481,7 @@ func (x *AdvanceRecoveryCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceRecoveryCommand.ProtoReflect.Descriptor instead.
 func (*AdvanceRecoveryCommand) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_recovery_proto_rawDescGZIP(), []int{3}
+	return file_internal_api_metapb_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AdvanceRecoveryCommand) GetTimestamp() uint64 {
@@ -434,7 +561,7 @@ type MemberPreview struct {
 
 func (x *MemberPreview) Reset() {
 	*x = MemberPreview{}
-	mi := &file_internal_api_metapb_recovery_proto_msgTypes[4]
+	mi := &file_internal_api_metapb_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +573,7 @@ func (x *MemberPreview) String() string {
 func (*MemberPreview) ProtoMessage() {}
 
 func (x *MemberPreview) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_recovery_proto_msgTypes[4]
+	mi := &file_internal_api_metapb_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +586,7 @@ func (x *MemberPreview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberPreview.ProtoReflect.Descriptor instead.
 func (*MemberPreview) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_recovery_proto_rawDescGZIP(), []int{4}
+	return file_internal_api_metapb_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MemberPreview) GetTimestamp() uint64 {
@@ -537,7 +664,7 @@ var File_internal_api_metapb_recovery_proto protoreflect.FileDescriptor
 const file_internal_api_metapb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/api/metapb/recovery.proto\x12\n" +
-	"ordex.meta\x1a!internal/api/metapb/records.proto\x1a*internal/api/replicationpb/placement.proto\"\x83\x04\n" +
+	"ordex.meta\x1a!internal/api/metapb/records.proto\x1a*internal/api/replicationpb/placement.proto\"\x87\x06\n" +
 	"\bRecovery\x12$\n" +
 	"\x0eis_meta_behind\x18\x01 \x01(\bR\fisMetaBehind\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x1e\n" +
@@ -553,18 +680,36 @@ const file_internal_api_metapb_recovery_proto_rawDesc = "" +
 	" \x01(\x04R\bminJobId\x12'\n" +
 	"\x0fknown_timestamp\x18\v \x01(\x04R\x0eknownTimestamp\x12 \n" +
 	"\fmin_store_id\x18\f \x01(\rR\n" +
-	"minStoreId\"\x92\x01\n" +
+	"minStoreId\x12T\n" +
+	"\x10unchecked_epochs\x18\r \x03(\v2).ordex.meta.Recovery.UncheckedEpochsEntryR\x0funcheckedEpochs\x12:\n" +
+	"\flost_history\x18\x0e \x01(\v2\x17.ordex.meta.LostHistoryR\vlostHistory\x12,\n" +
+	"\x12has_untraced_moves\x18\x0f \x01(\bR\x10hasUntracedMoves\x1aB\n" +
+	"\x14UncheckedEpochsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc6\x02\n" +
+	"\vLostHistory\x12'\n" +
+	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12#\n" +
+	"\rend_timestamp\x18\x02 \x01(\x04R\fendTimestamp\x12 \n" +
+	"\fmin_group_id\x18\x03 \x01(\rR\n" +
+	"minGroupId\x12*\n" +
+	"\x11is_before_upgrade\x18\x04 \x01(\bR\x0fisBeforeUpgrade\x12W\n" +
+	"\x10required_indexes\x18\x05 \x03(\v2,.ordex.meta.LostHistory.RequiredIndexesEntryR\x0frequiredIndexes\x1aB\n" +
+	"\x14RequiredIndexesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x92\x01\n" +
 	"\tGroupLoss\x120\n" +
 	"\brequired\x18\x01 \x01(\v2\x14.ordex.meta.PositionR\brequired\x120\n" +
 	"\bsurvivor\x18\x02 \x01(\v2\x14.ordex.meta.PositionR\bsurvivor\x12!\n" +
-	"\fis_abandoned\x18\x03 \x01(\bR\visAbandoned\"\x8a\x02\n" +
+	"\fis_abandoned\x18\x03 \x01(\bR\visAbandoned\"\xf0\x02\n" +
 	"\x14BeginRecoveryCommand\x12-\n" +
 	"\x06losses\x18\x01 \x03(\v2\x15.ordex.meta.GroupLossR\x06losses\x126\n" +
 	"\x06groups\x18\x02 \x03(\v2\x1e.ordex.replication.GroupRecordR\x06groups\x12,\n" +
 	"\x12searched_group_ids\x18\x03 \x03(\rR\x10searchedGroupIds\x12)\n" +
 	"\x10newest_timestamp\x18\x04 \x01(\x04R\x0fnewestTimestamp\x122\n" +
 	"\vkept_tables\x18\x05 \x03(\v2\x11.ordex.meta.TableR\n" +
-	"keptTables\"\xf3\x02\n" +
+	"keptTables\x12.\n" +
+	"\x13unchecked_group_ids\x18\x06 \x03(\rR\x11uncheckedGroupIds\x124\n" +
+	"\x16accepts_untraced_moves\x18\a \x01(\bR\x14acceptsUntracedMoves\"\xf3\x02\n" +
 	"\x16AdvanceRecoveryCommand\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1f\n" +
 	"\vends_search\x18\x02 \x01(\bR\n" +
@@ -602,38 +747,44 @@ func file_internal_api_metapb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_api_metapb_recovery_proto_rawDescData
 }
 
-var file_internal_api_metapb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_api_metapb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_api_metapb_recovery_proto_goTypes = []any{
 	(*Recovery)(nil),                  // 0: ordex.meta.Recovery
-	(*GroupLoss)(nil),                 // 1: ordex.meta.GroupLoss
-	(*BeginRecoveryCommand)(nil),      // 2: ordex.meta.BeginRecoveryCommand
-	(*AdvanceRecoveryCommand)(nil),    // 3: ordex.meta.AdvanceRecoveryCommand
-	(*MemberPreview)(nil),             // 4: ordex.meta.MemberPreview
-	(*Position)(nil),                  // 5: ordex.meta.Position
-	(*replicationpb.GroupRecord)(nil), // 6: ordex.replication.GroupRecord
-	(*Table)(nil),                     // 7: ordex.meta.Table
-	(*Store)(nil),                     // 8: ordex.meta.Store
-	(*ReplacedTable)(nil),             // 9: ordex.meta.ReplacedTable
+	(*LostHistory)(nil),               // 1: ordex.meta.LostHistory
+	(*GroupLoss)(nil),                 // 2: ordex.meta.GroupLoss
+	(*BeginRecoveryCommand)(nil),      // 3: ordex.meta.BeginRecoveryCommand
+	(*AdvanceRecoveryCommand)(nil),    // 4: ordex.meta.AdvanceRecoveryCommand
+	(*MemberPreview)(nil),             // 5: ordex.meta.MemberPreview
+	nil,                               // 6: ordex.meta.Recovery.UncheckedEpochsEntry
+	nil,                               // 7: ordex.meta.LostHistory.RequiredIndexesEntry
+	(*Position)(nil),                  // 8: ordex.meta.Position
+	(*replicationpb.GroupRecord)(nil), // 9: ordex.replication.GroupRecord
+	(*Table)(nil),                     // 10: ordex.meta.Table
+	(*Store)(nil),                     // 11: ordex.meta.Store
+	(*ReplacedTable)(nil),             // 12: ordex.meta.ReplacedTable
 }
 var file_internal_api_metapb_recovery_proto_depIdxs = []int32{
-	5,  // 0: ordex.meta.Recovery.survivors:type_name -> ordex.meta.Position
-	5,  // 1: ordex.meta.GroupLoss.required:type_name -> ordex.meta.Position
-	5,  // 2: ordex.meta.GroupLoss.survivor:type_name -> ordex.meta.Position
-	1,  // 3: ordex.meta.BeginRecoveryCommand.losses:type_name -> ordex.meta.GroupLoss
-	6,  // 4: ordex.meta.BeginRecoveryCommand.groups:type_name -> ordex.replication.GroupRecord
-	7,  // 5: ordex.meta.BeginRecoveryCommand.kept_tables:type_name -> ordex.meta.Table
-	5,  // 6: ordex.meta.AdvanceRecoveryCommand.reopened:type_name -> ordex.meta.Position
-	5,  // 7: ordex.meta.AdvanceRecoveryCommand.found_groups:type_name -> ordex.meta.Position
-	8,  // 8: ordex.meta.MemberPreview.stores:type_name -> ordex.meta.Store
-	6,  // 9: ordex.meta.MemberPreview.groups:type_name -> ordex.replication.GroupRecord
-	5,  // 10: ordex.meta.MemberPreview.required:type_name -> ordex.meta.Position
-	0,  // 11: ordex.meta.MemberPreview.recovery:type_name -> ordex.meta.Recovery
-	9,  // 12: ordex.meta.MemberPreview.replaced_tables:type_name -> ordex.meta.ReplacedTable
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 0: ordex.meta.Recovery.survivors:type_name -> ordex.meta.Position
+	6,  // 1: ordex.meta.Recovery.unchecked_epochs:type_name -> ordex.meta.Recovery.UncheckedEpochsEntry
+	1,  // 2: ordex.meta.Recovery.lost_history:type_name -> ordex.meta.LostHistory
+	7,  // 3: ordex.meta.LostHistory.required_indexes:type_name -> ordex.meta.LostHistory.RequiredIndexesEntry
+	8,  // 4: ordex.meta.GroupLoss.required:type_name -> ordex.meta.Position
+	8,  // 5: ordex.meta.GroupLoss.survivor:type_name -> ordex.meta.Position
+	2,  // 6: ordex.meta.BeginRecoveryCommand.losses:type_name -> ordex.meta.GroupLoss
+	9,  // 7: ordex.meta.BeginRecoveryCommand.groups:type_name -> ordex.replication.GroupRecord
+	10, // 8: ordex.meta.BeginRecoveryCommand.kept_tables:type_name -> ordex.meta.Table
+	8,  // 9: ordex.meta.AdvanceRecoveryCommand.reopened:type_name -> ordex.meta.Position
+	8,  // 10: ordex.meta.AdvanceRecoveryCommand.found_groups:type_name -> ordex.meta.Position
+	11, // 11: ordex.meta.MemberPreview.stores:type_name -> ordex.meta.Store
+	9,  // 12: ordex.meta.MemberPreview.groups:type_name -> ordex.replication.GroupRecord
+	8,  // 13: ordex.meta.MemberPreview.required:type_name -> ordex.meta.Position
+	0,  // 14: ordex.meta.MemberPreview.recovery:type_name -> ordex.meta.Recovery
+	12, // 15: ordex.meta.MemberPreview.replaced_tables:type_name -> ordex.meta.ReplacedTable
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_recovery_proto_init() }
@@ -648,7 +799,7 @@ func file_internal_api_metapb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_metapb_recovery_proto_rawDesc), len(file_internal_api_metapb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1147,8 +1147,10 @@ type HeartbeatReply struct {
 	DroppedGroupIds []uint32 `protobuf:"varint,31,rep,packed,name=dropped_group_ids,json=droppedGroupIds,proto3" json:"dropped_group_ids,omitempty"`
 	// group_id_bitmap is kept with that list. It is a big-endian integer with a bit for each group, dropped or not.
 	GroupIdBitmap []byte `protobuf:"bytes,32,opt,name=group_id_bitmap,json=groupIdBitmap,proto3" json:"group_id_bitmap,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// lost_history_end is the end_timestamp of the LostHistory, if there is one. A store then keeps its last list from before that too.
+	LostHistoryEnd uint64 `protobuf:"varint,33,opt,name=lost_history_end,json=lostHistoryEnd,proto3" json:"lost_history_end,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HeartbeatReply) Reset() {
@@ -1263,6 +1265,13 @@ func (x *HeartbeatReply) GetGroupIdBitmap() []byte {
 		return x.GroupIdBitmap
 	}
 	return nil
+}
+
+func (x *HeartbeatReply) GetLostHistoryEnd() uint64 {
+	if x != nil {
+		return x.LostHistoryEnd
+	}
+	return 0
 }
 
 // TopologyRequest selects groups, with the stores of their replicas. No IDs selects everything.
@@ -2203,7 +2212,7 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\n" +
 	"is_stalled\x18\x0e \x01(\bR\tisStalled\x124\n" +
 	"\n" +
-	"row_limits\x18\x1e \x01(\v2\x15.ordex.meta.RowLimitsR\trowLimits\"\xbe\x04\n" +
+	"row_limits\x18\x1e \x01(\v2\x15.ordex.meta.RowLimitsR\trowLimits\"\xe8\x04\n" +
 	"\x0eHeartbeatReply\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12!\n" +
 	"\fgc_watermark\x18\x02 \x01(\x04R\vgcWatermark\x126\n" +
@@ -2221,7 +2230,8 @@ const file_internal_api_metapb_service_proto_rawDesc = "" +
 	"\n" +
 	"row_limits\x18\x1e \x01(\v2\x15.ordex.meta.RowLimitsR\trowLimits\x12*\n" +
 	"\x11dropped_group_ids\x18\x1f \x03(\rR\x0fdroppedGroupIds\x12&\n" +
-	"\x0fgroup_id_bitmap\x18  \x01(\fR\rgroupIdBitmap\".\n" +
+	"\x0fgroup_id_bitmap\x18  \x01(\fR\rgroupIdBitmap\x12(\n" +
+	"\x10lost_history_end\x18! \x01(\x04R\x0elostHistoryEnd\".\n" +
 	"\x0fTopologyRequest\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\rR\bgroupIds\"\xa4\x01\n" +
 	"\rTopologyReply\x126\n" +

@@ -893,7 +893,9 @@ type ReplicaState struct {
 	// The last change in the log, or the committed one if that is newer.
 	LastChange *VoterChange `protobuf:"bytes,6,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
 	// The members of meta, if the request had no node_id.
-	Members       []*Node `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
+	Members []*Node `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
+	// The index of the first entry in the log. Release 0.4 omits it.
+	FirstIndex    uint64 `protobuf:"varint,8,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -975,6 +977,13 @@ func (x *ReplicaState) GetMembers() []*Node {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *ReplicaState) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
 }
 
 var File_internal_api_replicationpb_control_proto protoreflect.FileDescriptor
@@ -1072,7 +1081,7 @@ const file_internal_api_replicationpb_control_proto_rawDesc = "" +
 	"\x0eACTION_INSPECT\x10\x00\x12\x12\n" +
 	"\x0eACTION_PROMISE\x10\x01\x12\x0f\n" +
 	"\vACTION_FORM\x10\x02\x12\x11\n" +
-	"\rACTION_REMOVE\x10\x03\"\xfe\x02\n" +
+	"\rACTION_REMOVE\x10\x03\"\x9f\x03\n" +
 	"\fReplicaState\x128\n" +
 	"\x06report\x18\x01 \x01(\v2 .ordex.replication.ReplicaReportR\x06report\x12%\n" +
 	"\x0epromised_epoch\x18\x02 \x01(\rR\rpromisedEpoch\x122\n" +
@@ -1082,7 +1091,9 @@ const file_internal_api_replicationpb_control_proto_rawDesc = "" +
 	"metaRecord\x12?\n" +
 	"\vlast_change\x18\x06 \x01(\v2\x1e.ordex.replication.VoterChangeR\n" +
 	"lastChange\x121\n" +
-	"\amembers\x18\a \x03(\v2\x17.ordex.replication.NodeR\amembersB4Z2ordex.invalid/ordex.git/internal/api/replicationpbb\x06proto3"
+	"\amembers\x18\a \x03(\v2\x17.ordex.replication.NodeR\amembers\x12\x1f\n" +
+	"\vfirst_index\x18\b \x01(\x04R\n" +
+	"firstIndexB4Z2ordex.invalid/ordex.git/internal/api/replicationpbb\x06proto3"
 
 var (
 	file_internal_api_replicationpb_control_proto_rawDescOnce sync.Once

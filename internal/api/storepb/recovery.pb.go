@@ -23,9 +23,11 @@ const (
 
 // InspectRequest asks what a replica has applied, without its intents.
 type InspectRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	Spans         []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Spans   []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	// log_start_index, unless 0, asks for the destinations of the moves in the log from that index on, also those of release 0.4.
+	LogStartIndex uint64 `protobuf:"varint,3,opt,name=log_start_index,json=logStartIndex,proto3" json:"log_start_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +76,13 @@ func (x *InspectRequest) GetSpans() []*Span {
 	return nil
 }
 
+func (x *InspectRequest) GetLogStartIndex() uint64 {
+	if x != nil {
+		return x.LogStartIndex
+	}
+	return 0
+}
+
 // InspectReply has only outcome, zone and the fields for group ID 0 if the store lacks the replica.
 type InspectReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -97,6 +106,11 @@ type InspectReply struct {
 	MetaAddresses []string `protobuf:"bytes,10,rep,name=meta_addresses,json=metaAddresses,proto3" json:"meta_addresses,omitempty"`
 	// confirmed_timestamp is the last that a leader with a confirmed history has sent, if that was seconds ago. It is set only for group ID 0.
 	ConfirmedTimestamp uint64 `protobuf:"varint,11,opt,name=confirmed_timestamp,json=confirmedTimestamp,proto3" json:"confirmed_timestamp,omitempty"`
+	// logged_group_ids has the destinations that log_start_index asks for, and is_log_complete means that the log reaches back to it.
+	LoggedGroupIds []uint32 `protobuf:"varint,12,rep,packed,name=logged_group_ids,json=loggedGroupIds,proto3" json:"logged_group_ids,omitempty"`
+	IsLogComplete  bool     `protobuf:"varint,13,opt,name=is_log_complete,json=isLogComplete,proto3" json:"is_log_complete,omitempty"`
+	// has_min_route_version is false only in release 0.4.
+	HasMinRouteVersion bool `protobuf:"varint,14,opt,name=has_min_route_version,json=hasMinRouteVersion,proto3" json:"has_min_route_version,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -208,6 +222,27 @@ func (x *InspectReply) GetConfirmedTimestamp() uint64 {
 	return 0
 }
 
+func (x *InspectReply) GetLoggedGroupIds() []uint32 {
+	if x != nil {
+		return x.LoggedGroupIds
+	}
+	return nil
+}
+
+func (x *InspectReply) GetIsLogComplete() bool {
+	if x != nil {
+		return x.IsLogComplete
+	}
+	return false
+}
+
+func (x *InspectReply) GetHasMinRouteVersion() bool {
+	if x != nil {
+		return x.HasMinRouteVersion
+	}
+	return false
+}
+
 // DroppedGroups lists those that meta had dropped at timestamp.
 type DroppedGroups struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -216,8 +251,10 @@ type DroppedGroups struct {
 	ClusterId uint64                 `protobuf:"varint,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// group_id_bitmap is that of the HeartbeatReply.
 	GroupIdBitmap []byte `protobuf:"bytes,4,opt,name=group_id_bitmap,json=groupIdBitmap,proto3" json:"group_id_bitmap,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// before_recovery is the last list from before meta's loss, while meta searches for lost moves.
+	BeforeRecovery *DroppedGroups `protobuf:"bytes,5,opt,name=before_recovery,json=beforeRecovery,proto3" json:"before_recovery,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DroppedGroups) Reset() {
@@ -274,6 +311,13 @@ func (x *DroppedGroups) GetClusterId() uint64 {
 func (x *DroppedGroups) GetGroupIdBitmap() []byte {
 	if x != nil {
 		return x.GroupIdBitmap
+	}
+	return nil
+}
+
+func (x *DroppedGroups) GetBeforeRecovery() *DroppedGroups {
+	if x != nil {
+		return x.BeforeRecovery
 	}
 	return nil
 }
@@ -353,10 +397,11 @@ var File_internal_api_storepb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_api_storepb_recovery_proto_rawDesc = "" +
 	"\n" +
-	"#internal/api/storepb/recovery.proto\x12\vordex.store\x1a\"internal/api/storepb/control.proto\x1a internal/api/storepb/store.proto\"T\n" +
+	"#internal/api/storepb/recovery.proto\x12\vordex.store\x1a\"internal/api/storepb/control.proto\x1a internal/api/storepb/store.proto\"|\n" +
 	"\x0eInspectRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12'\n" +
-	"\x05spans\x18\x02 \x03(\v2\x11.ordex.store.SpanR\x05spans\"\x8e\x04\n" +
+	"\x05spans\x18\x02 \x03(\v2\x11.ordex.store.SpanR\x05spans\x12&\n" +
+	"\x0flog_start_index\x18\x03 \x01(\x04R\rlogStartIndex\"\x93\x05\n" +
 	"\fInspectReply\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x14.ordex.store.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12)\n" +
@@ -370,13 +415,17 @@ const file_internal_api_storepb_recovery_proto_rawDesc = "" +
 	"\fdestinations\x18\t \x03(\v2\x18.ordex.store.DestinationR\fdestinations\x12%\n" +
 	"\x0emeta_addresses\x18\n" +
 	" \x03(\tR\rmetaAddresses\x12/\n" +
-	"\x13confirmed_timestamp\x18\v \x01(\x04R\x12confirmedTimestamp\"\x91\x01\n" +
+	"\x13confirmed_timestamp\x18\v \x01(\x04R\x12confirmedTimestamp\x12(\n" +
+	"\x10logged_group_ids\x18\f \x03(\rR\x0eloggedGroupIds\x12&\n" +
+	"\x0fis_log_complete\x18\r \x01(\bR\risLogComplete\x121\n" +
+	"\x15has_min_route_version\x18\x0e \x01(\bR\x12hasMinRouteVersion\"\xd6\x01\n" +
 	"\rDroppedGroups\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1b\n" +
 	"\tgroup_ids\x18\x02 \x03(\rR\bgroupIds\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\x04R\tclusterId\x12&\n" +
-	"\x0fgroup_id_bitmap\x18\x04 \x01(\fR\rgroupIdBitmap\"\xa1\x01\n" +
+	"\x0fgroup_id_bitmap\x18\x04 \x01(\fR\rgroupIdBitmap\x12C\n" +
+	"\x0fbefore_recovery\x18\x05 \x01(\v2\x1a.ordex.store.DroppedGroupsR\x0ebeforeRecovery\"\xa1\x01\n" +
 	"\x0eRecoverRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x1e\n" +
@@ -412,12 +461,13 @@ var file_internal_api_storepb_recovery_proto_depIdxs = []int32{
 	6, // 2: ordex.store.InspectReply.unfinished_moves:type_name -> ordex.store.Move
 	2, // 3: ordex.store.InspectReply.dropped_groups:type_name -> ordex.store.DroppedGroups
 	7, // 4: ordex.store.InspectReply.destinations:type_name -> ordex.store.Destination
-	4, // 5: ordex.store.RecoverRequest.unowned_spans:type_name -> ordex.store.Span
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2, // 5: ordex.store.DroppedGroups.before_recovery:type_name -> ordex.store.DroppedGroups
+	4, // 6: ordex.store.RecoverRequest.unowned_spans:type_name -> ordex.store.Span
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_storepb_recovery_proto_init() }

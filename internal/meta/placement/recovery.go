@@ -2,6 +2,7 @@ package placement
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -109,10 +110,26 @@ func (r recovery) hasReturnedReplica(voters []replication.Node, responses []repl
 
 func hasEntries(state *replicationpb.ReplicaState) bool { return state.GetLast().GetIndex() > 0 }
 
+// mayBeReplaced reports whether a group that the survey of a lost meta has missed lacks one of its last voters, also among its recorded stores.
+func (r recovery) mayBeReplaced(responses []replication.Response) bool {
+	if r.config.GetUncheckedEpoch == nil {
+		return false
+	}
+	epoch, all := r.config.GetUncheckedEpoch(r.record.GetId()), replication.Survivors{Replicas: replication.ListReplicas(responses)}
+	recorded := replication.Survivors{Replicas: slices.DeleteFunc(slices.Clone(all.Replicas), func(replica replication.Response) bool {
+		return !slices.Contains(r.current, replica.Node) && !slices.Contains(r.assigned, replica.Node)
+	})}
+	isUnrecorded := epoch != 0 && len(recorded.Replicas) == 0 && len(all.Replicas) > 0
+	return isUnrecorded || all.MayBeReplaced(epoch, ReplicaCount) || recorded.MayBeReplaced(epoch, ReplicaCount)
+}
+
 // chooseVoters returns the first of current and assigned in which a quorum holds the required position, or else has
 // some data, or else answers. With needsReplacement, it returns assigned if a quorum of that answers.
 func (r recovery) chooseVoters(responses []replication.Response) ([]replication.Node, error) {
 	source, found := replication.ChooseSource(responses)
+	if r.mayBeReplaced(responses) {
+		return nil, errors.New("its replicas may have been replaced in steps that meta has lost, since not all of its last stores answer")
+	}
 	if !found {
 		return nil, fmt.Errorf("no reachable replica holds acknowledged position %v; restart the missing stores among %v with their data",
 			r.config.Directory.GetRequiredPosition(r.record.GetId()), r.record.GetStoreIds())

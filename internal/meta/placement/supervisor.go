@@ -81,6 +81,8 @@ type Config struct {
 	InitialStoreCount int
 	// RepairDelay defaults to DefaultRepairDelay.
 	RepairDelay time.Duration
+	// GetUncheckedEpoch, unless nil, returns the epoch before which meta may have lost replacements of a group's replicas, or 0.
+	GetUncheckedEpoch func(groupID uint32) uint32
 }
 
 // GroupStatus is the last reported state of a group.

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 
-	"ordex.invalid/ordex.git/internal/api/feed"
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/api/rangemap"
 	"ordex.invalid/ordex.git/internal/api/storepb"
@@ -32,23 +31,26 @@ type moveSearch struct {
 
 // advanceSearch gives each key of the searched groups to the group that has it, once all of them have a leader. Until then, it
 // lets only those leave the search that no lost move concerns.
-func advanceSearch(ctx context.Context, cluster Cluster, recovery *metapb.Recovery) error {
+func advanceSearch(ctx context.Context, cluster Cluster, recovery *metapb.Recovery, tracer *MoveTracer) error {
 	view := cluster.Machine.GetView()
-	search := moveSearch{recovery: recovery, ranges: view.Ranges, inspect: func(groupID uint32, spans ...*storepb.Span) (*storepb.InspectReply, error) {
+	inspectLeader := func(request *storepb.InspectRequest) (*storepb.InspectReply, error) {
 		ctx, cancel := context.WithTimeout(ctx, finishTimeout)
 		defer cancel()
-		reply := &storepb.InspectReply{}
-		err := cluster.callLeader(ctx, groupID, storepb.MethodInspect, &storepb.InspectRequest{GroupId: groupID, Spans: spans}, reply, reply.GetOutcome)
+		groupID, reply := request.GroupId, &storepb.InspectReply{}
+		err := cluster.callLeader(ctx, groupID, storepb.MethodInspect, request, reply, reply.GetOutcome)
 		if err == nil && getPosition(groupID, reply.Outcome).GetEpoch() < view.Topology.GetGroup(groupID).Epoch {
 			err = fmt.Errorf("group %d has not been re-formed yet", groupID)
 		}
 		return reply, err
+	}
+	search := moveSearch{recovery: recovery, ranges: view.Ranges, inspect: func(groupID uint32, spans ...*storepb.Span) (*storepb.InspectReply, error) {
+		return inspectLeader(&storepb.InspectRequest{GroupId: groupID, Spans: spans})
 	}}
 	groupIDs := slices.DeleteFunc(slices.Clone(recovery.SearchedGroupIds), func(groupID uint32) bool { return view.Topology.GetGroup(groupID).IsDropped })
 	ledIDs := slices.DeleteFunc(slices.Clone(groupIDs), func(groupID uint32) bool { return cluster.GetGroupStatus(groupID).LeaderStoreID == 0 })
 	hasVersion := cluster.Machine.GetClusterVersion() >= version.Correctness
 	if recovery.KnownTimestamp != 0 || recovery.HasOutdatedCatalog && !hasVersion {
-		found, err := search.findUnknownGroups(view.Topology, ledIDs)
+		found, err := tracer.findUnknownGroups(ctx, recovery, view.Topology, ledIDs, inspectLeader)
 		if err != nil {
 			return err
 		}
@@ -59,7 +61,7 @@ func advanceSearch(ctx context.Context, cluster Cluster, recovery *metapb.Recove
 			return cluster.Propose(ctx, metapb.MethodAdvanceRecovery, &metapb.AdvanceRecoveryCommand{Timestamp: recovery.Timestamp, FoundGroups: found}, nil)
 		}
 	}
-	command := &metapb.AdvanceRecoveryCommand{Timestamp: recovery.Timestamp, EndsSearch: len(ledIDs) == len(groupIDs)}
+	command := &metapb.AdvanceRecoveryCommand{Timestamp: recovery.Timestamp, EndsSearch: len(ledIDs) == len(groupIDs) && !tracer.blocksSearch(recovery)}
 	var edits []rangemap.Edit
 	var err error
 	if command.EndsSearch {
@@ -88,27 +90,9 @@ func addGroupsBeforeUpgrade(ctx context.Context, cluster Cluster, recovery *meta
 		command.Groups = append(command.Groups, state.NewFoundRecord(view.Topology, survivor))
 		command.Losses = append(command.Losses, &metapb.GroupLoss{Survivor: survivor})
 		command.SearchedGroupIds = append(command.SearchedGroupIds, survivor.GroupId)
+		command.UncheckedGroupIds = append(command.UncheckedGroupIds, survivor.GroupId)
 	}
 	return cluster.Propose(ctx, metapb.MethodBeginRecovery, command, nil)
-}
-
-// findUnknownGroups returns the groups that have received keys from one of groupIDs and are missing from topology.
-func (s *moveSearch) findUnknownGroups(topology *feed.Topology, groupIDs []uint32) ([]*metapb.Position, error) {
-	positions := DestinationPositions{}
-	for _, groupID := range groupIDs {
-		reply, err := s.inspect(groupID)
-		if err != nil {
-			return nil, err
-		}
-		positions.Add(reply.Destinations)
-	}
-	var found []*metapb.Position
-	for groupID, position := range positions {
-		if topology.GetGroup(groupID) == nil {
-			found = append(found, &metapb.Position{GroupId: groupID, Term: position.Term, Index: position.Index})
-		}
-	}
-	return found, nil
 }
 
 // DestinationPositions has, by group ID, the position that covers the keys which other groups have moved there.

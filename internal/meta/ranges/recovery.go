@@ -16,10 +16,10 @@ import (
 const concurrentRecoveryCount = 32
 
 // ReopenGroups takes the next step for the groups that a recovery has closed, as far as they have leaders.
-func ReopenGroups(ctx context.Context, cluster Cluster) error {
+func ReopenGroups(ctx context.Context, cluster Cluster, tracer *MoveTracer) error {
 	recovery := cluster.Machine.GetRecovery()
 	if len(recovery.GetSearchedGroupIds()) > 0 {
-		if err := advanceSearch(ctx, cluster, recovery); err != nil {
+		if err := advanceSearch(ctx, cluster, recovery, tracer); err != nil {
 			return err
 		}
 	}

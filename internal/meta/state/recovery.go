@@ -90,6 +90,9 @@ func (s *state) beginRecovery(request *metapb.BeginRecoveryCommand) (*metapb.Emp
 		}
 		s.closeGroup(loss.Survivor, update)
 	}
+	for _, groupID := range request.UncheckedGroupIds {
+		s.markUnchecked(groupID)
+	}
 	s.recovery.SearchedGroupIds = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.recovery.SearchedGroupIds, s.recovery.LaggingGroupIds))))
 	s.removeMovesOfClosedGroups()
 	update.Tables = s.listUnverifiedTables(versionStep)
@@ -114,7 +117,11 @@ func (s *state) skipLostEntries(request *metapb.BeginRecoveryCommand) {
 	if s.hasVersion(version.Correctness) && len(s.recovery.SearchedGroupIds) == 0 {
 		s.recovery.KnownTimestamp = s.view.Timestamp
 	}
-	s.view.Timestamp = max(s.view.Timestamp, request.NewestTimestamp) + LostTimestampCount
+	endTimestamp := max(s.view.Timestamp, request.NewestTimestamp) + LostTimestampCount
+	if s.recovery.LostHistory == nil || len(s.recovery.SearchedGroupIds) == 0 {
+		s.recovery.LostHistory = s.describeLostHistory(endTimestamp)
+	}
+	s.view.Timestamp = endTimestamp
 	s.log, s.historyLimit = feed.NewLog(s.view.Timestamp), 0
 	for _, name := range []string{metapb.GatewayIDCounter, metapb.CatalogIDCounter} {
 		s.counters[name] += LostVersionCount
@@ -139,6 +146,28 @@ func (s *state) skipLostEntries(request *metapb.BeginRecoveryCommand) {
 	s.publish(&metapb.Update{Groups: request.Groups, AnnouncementVersion: s.view.Timestamp + 1})
 	s.recovery.SearchedGroupIds, s.recovery.HasOutdatedSequences = request.SearchedGroupIds, true
 	s.recovery.HasOutdatedCatalog = true
+}
+
+// describeLostHistory precedes every change of a recovery to the state.
+func (s *state) describeLostHistory(endTimestamp uint64) *metapb.LostHistory {
+	history := &metapb.LostHistory{StartTimestamp: s.view.Timestamp, EndTimestamp: endTimestamp, MinGroupId: uint32(len(s.view.Topology.Groups))}
+	if !s.hasVersion(version.Correctness) {
+		history.IsBeforeUpgrade, history.RequiredIndexes = true, map[uint32]uint64{}
+		for _, group := range s.view.Topology.ListGroups() {
+			if !s.isClosed(group.Id) {
+				history.RequiredIndexes[group.Id] = group.GetRequiredPosition().Index
+			}
+		}
+	}
+	return history
+}
+
+// markUnchecked keeps a closed group from being re-formed from replicas that lost entries may have replaced.
+func (s *state) markUnchecked(groupID uint32) {
+	if s.recovery.UncheckedEpochs == nil {
+		s.recovery.UncheckedEpochs = map[uint32]uint32{}
+	}
+	s.recovery.UncheckedEpochs[groupID] = s.view.Topology.GetGroup(groupID).Epoch
 }
 
 // cancelJobsAndMoves ends those that may depend on lost entries.
@@ -177,6 +206,7 @@ func (s *state) closeGroup(survivor *metapb.Position, update *metapb.Update) {
 }
 
 func (s *state) forgetSurvivor(groupID uint32) {
+	delete(s.recovery.UncheckedEpochs, groupID)
 	s.recovery.Survivors = slices.DeleteFunc(s.recovery.Survivors, func(survivor *metapb.Position) bool { return survivor.GroupId == groupID })
 }
 
@@ -235,7 +265,7 @@ func (s *state) advanceRecovery(request *metapb.AdvanceRecoveryCommand) (*metapb
 	}
 	s.recovery.SearchedGroupIds = slices.DeleteFunc(s.recovery.SearchedGroupIds, func(groupID uint32) bool { return slices.Contains(request.UnmovedGroupIds, groupID) })
 	if len(s.recovery.SearchedGroupIds) == 0 {
-		s.recovery.KnownTimestamp = 0
+		s.recovery.KnownTimestamp, s.recovery.LostHistory = 0, nil
 	}
 	if position := request.Reopened; s.isClosed(position.GetGroupId()) && position.GetEpoch() >= s.view.Topology.GetGroup(position.GroupId).Epoch {
 		s.forgetSurvivor(position.GroupId)
@@ -266,6 +296,7 @@ func (s *state) addFoundGroup(survivor *metapb.Position) {
 	update := &metapb.Update{}
 	s.closeGroup(survivor, update)
 	s.publish(update)
+	s.markUnchecked(survivor.GroupId)
 	s.recovery.SearchedGroupIds = append(s.recovery.SearchedGroupIds, survivor.GroupId)
 }
 

@@ -22,7 +22,7 @@ func (g *Group) Inspect(spans []*storepb.Span, reply *storepb.InspectReply) erro
 	// The group had logged the prepares of all earlier commits before it logged any of these timestamps.
 	reply.NewestTimestamp = max(g.GetNewestTimestamp(), view.GCWatermark, view.MinRouteVersion)
 	reply.ResolvedTimestamp, reply.MinRouteVersion = reply.NewestTimestamp, view.MinRouteVersion
-	reply.Destinations = view.state.Destinations
+	reply.Destinations, reply.HasMinRouteVersion = view.state.Destinations, true
 	_, transactions := g.ListTransactions()
 	for _, transaction := range transactions {
 		reply.NewestTimestamp = max(reply.NewestTimestamp, transaction.Record.Snapshot)
@@ -49,14 +49,14 @@ func (g *Group) Inspect(spans []*storepb.Span, reply *storepb.InspectReply) erro
 	return cursor.Err()
 }
 
-// DecodeDestination returns the group to which a command of groupID gives keys, or nil.
-func DecodeDestination(groupID uint32, command []byte) *storepb.Destination {
+// DecodeSwitchedMove returns the request if a command of groupID gives keys to another group, and otherwise nil.
+func DecodeSwitchedMove(groupID uint32, command []byte) *storepb.FinishMoveRequest {
 	request := &storepb.FinishMoveRequest{}
 	if len(command) == 0 || CommandKind(command[0]) != CommandFinishMove || proto.Unmarshal(command[1:], request) != nil ||
-		request.Move.GetSourceGroupId() != groupID {
+		request.Move.GetSourceGroupId() != groupID || request.Move.DestinationGroupId == 0 || request.SwitchTimestamp == 0 {
 		return nil
 	}
-	return request.Destination
+	return request
 }
 
 // recoverGroup stands for the lost steps that would have finished moves and deleted dropped indexes. A late copy of

@@ -8,6 +8,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/meta/state"
 	"ordex.invalid/ordex.git/internal/replication"
 )
 
@@ -67,4 +68,14 @@ func (c *Client) RestoreRowsAndRepair(ctx context.Context, tableName string, row
 		return errors.Join(err, recovery.verifyTable(ctx, table))
 	})
 	return output.String(), err
+}
+
+// MarkMetaBehind begins a recovery of meta without waiting for the stores to show that it lacks entries.
+func (c *Client) MarkMetaBehind(ctx context.Context) error {
+	coordinator := replication.NewCoordinator(c.node)
+	survey, err := coordinator.SurveyMeta(ctx, c.node.Config().MetaAddresses)
+	if err != nil {
+		return err
+	}
+	return coordinator.ForceMetaEpoch(ctx, survey, state.WrapCommand(metapb.MethodMarkMetaBehind, nil))
 }

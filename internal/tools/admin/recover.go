@@ -47,7 +47,9 @@ func (c *Client) Recover(ctx context.Context, plan *RecoveryPlan, output io.Writ
 			err = errors.Join(err, fmt.Errorf("group %d is still closed: %s", group.Record.Id, cmp.Or(group.Problem, "a group without a leader may have some of its rows")))
 		}
 	}
-	if len(status.Recovery.Survivors) > 0 && status.Recovery.HasOutdatedCatalog {
+	if status.Recovery.HasUntracedMoves {
+		err = errors.Join(err, errors.New("release 0.4 may have moved rows to stores that joined after meta's last timestamp; start all of those, since the next --confirm continues without the others"))
+	} else if len(status.Recovery.Survivors) > 0 && status.Recovery.HasOutdatedCatalog {
 		err = errors.Join(err, errors.New("the replicas may be on stores that joined after meta's last timestamp; start those too, or add --abandon-groups if their disks are lost"))
 	}
 	if err != nil {
@@ -57,12 +59,13 @@ func (c *Client) Recover(ctx context.Context, plan *RecoveryPlan, output io.Writ
 }
 
 func (c *Client) beginRecovery(ctx context.Context, plan *RecoveryPlan, output io.Writer) (err error) {
+	// Only a plan that the operator has seen accepts a loss.
+	command := &metapb.BeginRecoveryCommand{AcceptsUntracedMoves: plan.HasUntracedMoves}
 	if plan.Meta != nil {
 		if plan, err = c.recoverMeta(ctx, plan); err != nil {
 			return err
 		}
 	}
-	command := &metapb.BeginRecoveryCommand{}
 	for _, loss := range plan.Groups {
 		command.Losses = append(command.Losses, loss.GroupLoss)
 	}
@@ -130,7 +133,7 @@ func countReachableClosedGroups(status *metapb.ClusterStatus) int {
 	for _, store := range status.GetStores() {
 		isLive[store.Store.Id] = store.Store.Live
 	}
-	searchedCount, otherCount, isSearchBlocked := 0, 0, false
+	searchedCount, otherCount, isSearchBlocked := 0, 0, status.GetRecovery().GetHasUntracedMoves()
 	for _, group := range status.GetGroups() {
 		isSearched := slices.Contains(status.Recovery.GetSearchedGroupIds(), group.Record.Id)
 		switch {

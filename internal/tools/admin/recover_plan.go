@@ -21,6 +21,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/base/wait"
 	"ordex.invalid/ordex.git/internal/data/encoding"
+	"ordex.invalid/ordex.git/internal/meta/placement"
 	"ordex.invalid/ordex.git/internal/replication"
 )
 
@@ -40,6 +41,9 @@ type RecoveryPlan struct {
 	unreachable []GroupLoss
 	// IsUnfinished means that an earlier recovery has steps left.
 	IsUnfinished bool
+	// HasUntracedMoves means that rows may have moved to groups which only stores other than LiveStoreIDs know.
+	HasUntracedMoves bool
+	LiveStoreIDs     []uint32
 }
 
 // MetaLoss describes the member from which meta would continue.
@@ -186,7 +190,12 @@ func (c *Client) planGroupRecovery(ctx context.Context) (*RecoveryPlan, error) {
 	if err != nil {
 		return nil, err
 	}
-	plan := &RecoveryPlan{IsUnfinished: status.Recovery != nil}
+	plan := &RecoveryPlan{IsUnfinished: status.Recovery != nil, HasUntracedMoves: status.Recovery.GetHasUntracedMoves()}
+	for _, store := range view.Topology.ListStores() {
+		if store.Live && plan.HasUntracedMoves {
+			plan.LiveStoreIDs = append(plan.LiveStoreIDs, store.Id)
+		}
+	}
 	if err := c.inspectGroups(ctx, plan, view, status.Recovery); err != nil || plan.IsEmpty() && len(plan.unreachable) == 0 {
 		return plan, err
 	}
@@ -211,10 +220,15 @@ func (c *Client) inspectGroups(ctx context.Context, plan *RecoveryPlan, view *fe
 				nodes = append(nodes, replication.Node{ID: storeID, Address: view.Topology.GetStore(storeID).Address})
 			}
 			found := replication.NewCoordinator(c.node).FindSurvivors(ctx, group.Id, required, nodes)
+			mayBeReplaced := found.MayBeReplaced(recovery.GetUncheckedEpochs()[group.Id], placement.ReplicaCount)
+			if mayBeReplaced {
+				found.Position = found.GetLastPosition()
+			}
+			isLagging := mayBeReplaced || found.Position != required
 			loss.Survivor = &metapb.Position{GroupId: group.Id, Term: found.Position.Term, Index: found.Position.Index}
 			var newestTimestamp uint64
 			var err error
-			if len(found.Replicas) > 0 && (found.Position != required || plan.Meta != nil) {
+			if len(found.Replicas) > 0 && (isLagging || plan.Meta != nil) {
 				loss.StoreID, loss.MissingEntryCount = found.Replicas[0].Node.ID, max(required.Index, found.Position.Index+1)-found.Position.Index
 				newestTimestamp, err = c.inspectSurvivor(ctx, view, &loss)
 			}
@@ -230,7 +244,7 @@ func (c *Client) inspectGroups(ctx context.Context, plan *RecoveryPlan, view *fe
 				loss.Survivor, loss.IsAbandoned = &metapb.Position{GroupId: group.Id}, true
 				loss.TableNames, _ = listTableSpans(view, group.Id)
 				plan.unreachable = append(plan.unreachable, loss)
-			} else if found.Position != required {
+			} else if isLagging {
 				plan.Groups = append(plan.Groups, loss)
 			}
 			return err
@@ -339,6 +353,10 @@ func (p *RecoveryPlan) WriteText(output io.Writer) {
 		} else {
 			fmt.Fprintln(output, "  If their disks are lost for good, --abandon-groups continues without their rows.")
 		}
+	}
+	if p.HasUntracedMoves {
+		fmt.Fprintf(output, "Rows may have moved in steps that meta has lost, and release 0.4 has not recorded where to. The running stores are %v.\n", p.LiveStoreIDs)
+		fmt.Fprintln(output, "  Rows that moved to other stores would be lost, even old ones. First start every store that joined after meta's last timestamp.")
 	}
 	if p.IsUnfinished {
 		fmt.Fprintln(output, "An earlier recovery is unfinished.")

@@ -1,7 +1,12 @@
 package admin_test
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -10,6 +15,27 @@ import (
 	"ordex.invalid/ordex.git/internal/tools/admin"
 	"ordex.invalid/ordex.git/internal/tools/cluster"
 )
+
+// newFixtureBeforeUpgrade is newMetaLossFixture for a cluster that release 0.4 has created. It keeps its ports while it changes the binary.
+func newFixtureBeforeUpgrade(t *testing.T, storeCount int, metaFlags ...string) *fixture {
+	linkPath := filepath.Join(t.TempDir(), "ordex")
+	require.NoError(t, os.Symlink(clustertest.BuildRelease(t, clustertest.Version4Commit), linkPath))
+	flags := map[cluster.Role][]string{cluster.RoleMeta: append(metaFlags, "--gc-delay=1s")}
+	f := newFixtureWith(t, cluster.Options{Binary: linkPath, StoreCount: storeCount, Flags: flags})
+	processes := slices.Concat(f.cluster.Metas, f.cluster.Stores)
+	for _, process := range processes {
+		process.Terminate()
+	}
+	require.NoError(t, os.Remove(linkPath))
+	require.NoError(t, os.Symlink(clustertest.BuildBinary(t), linkPath))
+	for _, member := range f.cluster.Metas {
+		member.Command = append(member.Command, "--runtime-dir", t.TempDir())
+	}
+	f.start(processes...)
+	f.executeWithRetries("SELECT count(*) FROM items")
+	f.waitUntil(func(status *admin.Status) bool { return status.UnderReplicatedGroupCount == 0 && status.IsBalanced })
+	return f
+}
 
 func TestRecoveryBeforeUpgradeWaitsForGroupsOfLostEntries(t *testing.T) {
 	options := cluster.Options{Binary: clustertest.BuildRelease(t, clustertest.Version4Commit), DataDirectory: t.TempDir()}
@@ -35,4 +61,47 @@ func TestRecoveryBeforeUpgradeWaitsForGroupsOfLostEntries(t *testing.T) {
 	f.runRecovery(f.waitForPlan(func(plan *admin.RecoveryPlan) bool { return len(plan.UnreachableGroupIDs)+len(plan.Groups) == 0 }))
 	f.executeWithRetries("SELECT count(*) FROM items")
 	assert.Equal(t, rowCount, f.queryInteger("SELECT count(note) FROM items"))
+}
+
+func TestRecoveryWaitsForGroupsThatThePreviousReleaseHasCreated(t *testing.T) {
+	t.Parallel()
+	for _, isLogPurged := range []bool{false, true} {
+		t.Run(fmt.Sprint("isLogPurged=", isLogPurged), func(t *testing.T) {
+			flags := map[cluster.Role][]string{cluster.RoleMeta: {"--gc-delay=1s"}}
+			f := newFixtureWith(t, cluster.Options{Binary: clustertest.BuildRelease(t, clustertest.Version4Commit), MetaCount: 1, Flags: flags})
+			member, oldStores := f.cluster.Metas[0], slices.Clone(f.cluster.Stores)
+			require.NoError(t, f.Split(t.Context(), "items", 12, nil))
+			copyPath := f.copyDirectory(member)
+			newStores, _ := f.addStores(6)
+			require.NoError(t, f.Scatter(t.Context(), "items", nil))
+			if isLogPurged {
+				require.NoError(t, f.Erase(t.Context(), nil))
+			}
+			f.replaceDirectory(member, copyPath)
+			for _, process := range slices.Concat(f.cluster.Metas, f.cluster.Stores) {
+				process.Kill()
+				process.Command[0] = clustertest.BuildBinary(t)
+			}
+			f.start(member)
+			require.EventuallyWithT(t, func(collector *assert.CollectT) {
+				require.NoError(collector, f.MarkMetaBehind(t.Context()))
+			}, testTimeout, 100*time.Millisecond)
+
+			f.start(oldStores...)
+			plan := f.waitForPlan(func(plan *admin.RecoveryPlan) bool {
+				return isLogPurged && plan.HasUntracedMoves || !isLogPurged && slices.Max(append(plan.UnreachableGroupIDs, 0)) > 3
+			})
+			if isLogPurged {
+				plan.HasUntracedMoves = false // Like a plan from before the search.
+				require.ErrorContains(t, f.Recover(t.Context(), plan, t.Output(), nil), "release 0.4 may have moved rows")
+			}
+			f.start(newStores...)
+			f.waitUntil(func(status *admin.Status) bool {
+				return status.GroupCount == 6 && !slices.ContainsFunc(status.Groups, func(group admin.GroupStatus) bool { return group.LeaderStoreID == 0 })
+			})
+			f.runRecovery(f.waitForPlan(func(plan *admin.RecoveryPlan) bool { return plan.HasUntracedMoves || !isLogPurged }))
+			f.executeWithRetries("SELECT count(*) FROM items")
+			assert.Equal(t, rowCount, f.queryInteger("SELECT count(note) FROM items"))
+		})
+	}
 }
