@@ -24,5 +24,9 @@ func (s *server) purgeFiles(ctx context.Context, request *metapb.ErasureTimestam
 	if err := s.host.PurgeLog(ctx); err != nil {
 		return nil, fmt.Errorf("purge the log: %w", err)
 	}
+	// Only a confirmed leader takes the timestamp of an erasure.
+	if err := s.preserved.discard(); err != nil {
+		return nil, err
+	}
 	return &metapb.Empty{}, s.machine.PurgeCheckpoints()
 }

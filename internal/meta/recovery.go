@@ -36,6 +36,9 @@ func (s *server) previewMember(ctx context.Context, _ *metapb.Empty) (*metapb.Me
 		Timestamp: view.Timestamp, ClusterVersion: uint32(machine.GetClusterVersion()), IsStandby: view.Catalog.GetSettings().IsStandby,
 		Stores: view.Topology.ListStores(), Recovery: machine.GetRecovery(), ReplacedTables: machine.ListReplacedTables(),
 	}
+	if current := s.preserved.current.Load(); current != nil {
+		preview.PreservedPath, preview.PreservedTimestamp = current.path, current.timestamp
+	}
 	if err := s.historyError.Load(); err != nil {
 		preview.HistoryError = (*err).Error()
 	}

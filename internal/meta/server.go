@@ -33,6 +33,7 @@ import (
 const (
 	drainTimeout      = 2 * time.Second
 	readyPollInterval = 20 * time.Millisecond
+	logDirectoryName  = "log"
 )
 
 type server struct {
@@ -52,14 +53,27 @@ type server struct {
 	membershipMutex wait.Mutex
 	// proposalMutex keeps the log in the order of the times that its entries carry.
 	proposalMutex sync.Mutex
+	preserved     *preservedDirectory
 }
 
 // Run serves until ctx ends or the disk fails.
-func Run(ctx context.Context, config Config) (err error) {
+func Run(ctx context.Context, config Config) error {
 	config.setDefaults()
 	if err := config.validate(); err != nil {
 		return err
 	}
+	if config.Ready != nil {
+		config.Ready = sync.OnceFunc(config.Ready)
+	}
+	for {
+		if err := serve(ctx, config); !errors.Is(err, errOutdatedDirectory) {
+			return err
+		}
+	}
+}
+
+// serve returns errOutdatedDirectory if the next call would continue from the preserved directory.
+func serve(ctx context.Context, config Config) (err error) {
 	s := &server{config: config}
 	s.node, err = transport.NewNode(config.Config)
 	if err != nil {
@@ -83,7 +97,15 @@ func Run(ctx context.Context, config Config) (err error) {
 	var workers sync.WaitGroup
 	workers.Go(func() { s.announceReadiness(background) })
 	workers.Go(func() { s.leadRepeatedly(background) })
+	outdated := make(chan struct{})
+	workers.Go(func() {
+		if s.supervisePreservedDirectory(background) {
+			close(outdated)
+		}
+	})
 	select {
+	case <-outdated:
+		err = errOutdatedDirectory
 	case <-ctx.Done():
 		drain, cancelDrain := context.WithTimeout(background, drainTimeout)
 		s.host.Drain(drain)
@@ -92,7 +114,10 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	cancel()
 	workers.Wait()
-	return s.host.Close()
+	if closeErr := s.host.Close(); closeErr != nil || err == nil {
+		return closeErr
+	}
+	return cmp.Or(s.preserved.beginRestore(), err)
 }
 
 func (s *server) openReplica() (err error) {
@@ -101,7 +126,12 @@ func (s *server) openReplica() (err error) {
 	if index < 0 {
 		return fmt.Errorf("the advertised address %s is not in --meta %v", address, s.config.MetaAddresses)
 	}
-	s.machine, err = state.Open(cmp.Or(s.config.FileSystem, vfs.Default), s.config.DataDirectory)
+	fileSystem := cmp.Or(s.config.FileSystem, vfs.Default)
+	s.preserved, err = openPreservedDirectory(fileSystem, s.config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	s.machine, err = state.Open(fileSystem, s.config.DataDirectory)
 	if err != nil {
 		return err
 	}
@@ -111,13 +141,14 @@ func (s *server) openReplica() (err error) {
 		return err
 	}
 	config := replication.Config{
-		Directory: filepath.Join(s.config.DataDirectory, "log"),
+		Directory: filepath.Join(s.config.DataDirectory, logDirectoryName),
 		Transport: s.node,
 		Settings:  s.config.Replication,
 		Self:      replication.Node{ID: uint32(index + 1), Address: address},
 
 		RuntimeDirectory:       s.config.RuntimeDirectory,
 		IsMetaHistoryConfirmed: s.isHistoryConfirmed,
+		PreserveMetaDirectory:  s.preserveDirectory,
 	}
 	if machine.GetClusterVersion() < version.Integrity {
 		config.InspectMetaLog = s.adoptLoggedVersion3

@@ -71,6 +71,9 @@ type Config struct {
 	InspectMetaLog func(commands [][]byte)
 	// IsMetaHistoryConfirmed, unless nil, is false while meta's leader may run on an old copy of its directory. It must not block.
 	IsMetaHistoryConfirmed func() bool
+	// PreserveMetaDirectory, unless nil, runs before such a leader overwrites the log in epoch. It gets the entries that are
+	// not applied. The log's files do not change until it returns.
+	PreserveMetaDirectory func(epoch uint32, entries []Entry) error
 	// RuntimeDirectory, unless empty, is where a member of meta records its Raft identity. No rollback of Directory may affect it.
 	RuntimeDirectory string
 }
@@ -98,6 +101,7 @@ type Host struct {
 	getRoundInterval       func() time.Duration
 	prepareTransfer        func(replica *Replica, proceed func())
 	isMetaHistoryConfirmed func() bool
+	preserveMetaDirectory  func(epoch uint32, entries []Entry) error
 	tickInterval           time.Duration
 	openStateMachine       func(groupID uint32) (StateMachine, error)
 
@@ -175,8 +179,8 @@ func newHost(config Config, env environment, openStateMachine func(uint32) (Stat
 	}
 	h := &Host{
 		self: config.Self, fileStore: config.Files, getRoundInterval: config.GetRoundInterval, prepareTransfer: config.PrepareTransfer,
-		isMetaHistoryConfirmed: config.IsMetaHistoryConfirmed,
-		network:                env.network, tickInterval: env.tickInterval, openStateMachine: openStateMachine,
+		isMetaHistoryConfirmed: config.IsMetaHistoryConfirmed, preserveMetaDirectory: config.PreserveMetaDirectory,
+		network: env.network, tickInterval: env.tickInterval, openStateMachine: openStateMachine,
 		fetchSemaphore:   semaphore.NewWeighted(maxConcurrentFetches),
 		snapshotLimiter:  rate.NewLimiter(config.getCopyRate(), snapshotChunkBytes),
 		paceSnapshot:     config.PaceSnapshot,

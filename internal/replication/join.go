@@ -106,7 +106,8 @@ func (m *member) admit(admitted joiner) {
 	applied := decodePosition(admitted.request.GetApplied())
 	last, epoch := decodePosition(admitted.request.GetLast()), m.configuration.getEpoch()
 	hasDiverged := applied.Epoch() < epoch && m.lacksEntry(applied)
-	mayLoseCopy := hasDiverged && !admitted.request.GetKeepsState() && !m.leading.isEstablished || last.Epoch() < epoch && m.mayLoseCommits(last)
+	mayLoseCommits := last.Epoch() < epoch && m.mayLoseCommits(last)
+	mayLoseCopy := hasDiverged && !admitted.request.GetKeepsState() && !m.leading.isEstablished || mayLoseCommits
 	replicaID := admitted.request.GetMember().GetReplicaId()
 	if mayLoseCopy && !m.isNeededForQuorum(admitted.request.GetMember().GetNode().GetId()) {
 		m.leading.deferredIDs[replicaID] = true
@@ -115,7 +116,7 @@ func (m *member) admit(admitted joiner) {
 	delete(m.leading.deferredIDs, replicaID)
 	sendProto(admitted.source, methodAdmission, &replicationpb.Admission{
 		GroupId: m.groupID, ReplicaId: replicaID, Membership: m.configuration.membership,
-		Applied: admitted.request.GetApplied(), HasDiverged: hasDiverged,
+		Applied: admitted.request.GetApplied(), HasDiverged: hasDiverged, MayLoseCommits: mayLoseCommits,
 	})
 }
 
@@ -135,6 +136,12 @@ func (m *member) handleAdmission(admission *replicationpb.Admission) {
 	applied := m.GetAppliedPosition()
 	if applied != decodePosition(admission.GetApplied()) {
 		return
+	}
+	if admission.GetMayLoseCommits() {
+		if err := m.preserveDirectory(membership.GetEpoch()); err != nil {
+			m.host.stopOnError(fmt.Errorf("copy the data directory before epoch %d overwrites it: %w", membership.GetEpoch(), err))
+			return
+		}
 	}
 	if admission.GetHasDiverged() && m.groupID == metaGroupID {
 		m.logger.Warn("wiping the replica, which applied entries that the new epoch has discarded", "applied", applied, "epoch", membership.GetEpoch())

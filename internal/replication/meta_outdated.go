@@ -1,8 +1,10 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/replicationpb"
@@ -18,6 +20,27 @@ const outdatedEpochOffset = replicationpb.EpochsPerTimeline - 1
 func (m *member) mayLoseCommits(last Position) bool {
 	isConfirmed := m.host.isMetaHistoryConfirmed
 	return isConfirmed != nil && last.Index > 0 && m.lacksEntry(last) && !isConfirmed()
+}
+
+// preserveDirectory precedes an admission to epoch that may lose commits. The caller holds the applier's mutex.
+func (m *member) preserveDirectory(epoch uint32) error {
+	if m.host.preserveMetaDirectory == nil {
+		return nil
+	}
+	entries, err := m.readLogAfter(m.GetAppliedPosition().Index, math.MaxUint64)
+	if err := cmp.Or(err, m.host.syncLogs()); err != nil {
+		return err
+	}
+	return m.host.preserveMetaDirectory(epoch, entries)
+}
+
+// IsOutdated reports whether MarkOutdated has reached this member of meta.
+func (r *Replica) IsOutdated(ctx context.Context) bool {
+	epochs := make(chan uint32, 1)
+	return r.host.runInLoop(ctx, func() error {
+		epochs <- r.log.GetPromisedEpoch()
+		return nil
+	}) == nil && isOutdatedEpoch(<-epochs)
 }
 
 // MarkOutdated ends the epoch of replica, which leads meta and lacks commits. It leaves out the voters that have other entries.
@@ -44,9 +67,11 @@ func (c *Coordinator) MarkOutdated(ctx context.Context, replica *Replica) {
 	}
 }
 
-func isOutdated(response Response) bool {
-	return response.State.GetPromisedEpoch()%replicationpb.EpochsPerTimeline == outdatedEpochOffset
+func isOutdatedEpoch(epoch uint32) bool {
+	return epoch%replicationpb.EpochsPerTimeline == outdatedEpochOffset
 }
+
+func isOutdated(response Response) bool { return isOutdatedEpoch(response.State.GetPromisedEpoch()) }
 
 // excludeOutdated returns the other responses, and an error that names the outdated members if there are any.
 func excludeOutdated(responses []Response) (current []Response, _ error) {
@@ -64,6 +89,9 @@ func excludeOutdated(responses []Response) (current []Response, _ error) {
 	return current, fmt.Errorf("the members %v have a discarded state or old copies of their directories; start them on their latest directories, "+
 		"or on empty ones if meta has a leader, or else run 'ordex admin recover'", addresses)
 }
+
+// ListRunningMembers returns the members that have answered.
+func (s MetaSurvey) ListRunningMembers() []Node { return ListResponders(s.responses) }
 
 // ListAlternativeSurvivors returns the other members if some are outdated. They can have a later state in an earlier epoch.
 func (s MetaSurvey) ListAlternativeSurvivors() []Node {

@@ -101,18 +101,24 @@ func (r *Replica) GetFirstIndex(ctx context.Context) (uint64, error) {
 // ReadEntriesAfter returns the entries of the log that follow index, committed or not. It returns more than one only within maxBytes.
 func (r *Replica) ReadEntriesAfter(ctx context.Context, index, maxBytes uint64) ([]Entry, error) {
 	var entries []Entry
-	err := r.host.runInLoop(ctx, func() error {
-		logged, err := r.log.Entries(index+1, max(getLastPosition(r.log).Index, index)+1, maxBytes)
-		for _, entry := range logged {
-			entries = append(entries, Entry{Position: getEntryPosition(entry)})
-			if entry.GetType() == raftpb.EntryNormal {
-				entries[len(entries)-1].Data = entry.GetData()
-			}
-		}
+	err := r.host.runInLoop(ctx, func() (err error) {
+		entries, err = r.readLogAfter(index, maxBytes)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
 	return entries, nil
+}
+
+// readLogAfter is ReadEntriesAfter on the Raft loop.
+func (r *Replica) readLogAfter(index, maxBytes uint64) (entries []Entry, _ error) {
+	logged, err := r.log.Entries(index+1, max(getLastPosition(r.log).Index, index)+1, maxBytes)
+	for _, entry := range logged {
+		entries = append(entries, Entry{Position: getEntryPosition(entry)})
+		if entry.GetType() == raftpb.EntryNormal {
+			entries[len(entries)-1].Data = entry.GetData()
+		}
+	}
+	return entries, err
 }

@@ -12,4 +12,4 @@
 - **Test:** `TestUnconfirmedMetaLeaderOverwritesNoLatestLog`, `TestTimestampsOfAnUnconfirmedPredecessorDoNotOvertakeAStore` and `TestOldCopiesOfMetaOverwriteNothingBeforeAStoreAnswers`.
   The first two were seen to fail without each of the three parts.
 - **Cost:** Two more commits in an election that the stores confirm late, from cluster version 5 on. While no store answers, a restarted member with an uncommitted entry does not join.
-  If the copies have no quorum without a latest directory, they [still overwrite](old-meta-copies-overwrite-member-for-their-quorum.md) as many as they need, and then serve nothing.
+  If the copies have no quorum without a latest directory, they overwrite as many as they need, which [now keep a copy](old-meta-copies-overwrite-member-for-their-quorum.md).

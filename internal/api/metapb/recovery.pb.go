@@ -555,8 +555,11 @@ type MemberPreview struct {
 	// history_error is set by a leader that serves nothing, since the stores have seen later timestamps.
 	HistoryError   string           `protobuf:"bytes,9,opt,name=history_error,json=historyError,proto3" json:"history_error,omitempty"`
 	ReplacedTables []*ReplacedTable `protobuf:"bytes,10,rep,name=replaced_tables,json=replacedTables,proto3" json:"replaced_tables,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// preserved_path is the member's copy of a data directory that an unconfirmed leader has overwritten, if any. It ends at preserved_timestamp.
+	PreservedPath      string `protobuf:"bytes,11,opt,name=preserved_path,json=preservedPath,proto3" json:"preserved_path,omitempty"`
+	PreservedTimestamp uint64 `protobuf:"varint,12,opt,name=preserved_timestamp,json=preservedTimestamp,proto3" json:"preserved_timestamp,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *MemberPreview) Reset() {
@@ -659,6 +662,20 @@ func (x *MemberPreview) GetReplacedTables() []*ReplacedTable {
 	return nil
 }
 
+func (x *MemberPreview) GetPreservedPath() string {
+	if x != nil {
+		return x.PreservedPath
+	}
+	return ""
+}
+
+func (x *MemberPreview) GetPreservedTimestamp() uint64 {
+	if x != nil {
+		return x.PreservedTimestamp
+	}
+	return 0
+}
+
 var File_internal_api_metapb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_api_metapb_recovery_proto_rawDesc = "" +
@@ -720,7 +737,7 @@ const file_internal_api_metapb_recovery_proto_rawDesc = "" +
 	"\x16has_advanced_sequences\x18\x05 \x01(\bR\x14hasAdvancedSequences\x12,\n" +
 	"\x12verified_table_ids\x18\x06 \x03(\rR\x10verifiedTableIds\x12*\n" +
 	"\x11unmoved_group_ids\x18\a \x03(\rR\x0funmovedGroupIds\x127\n" +
-	"\ffound_groups\x18\b \x03(\v2\x14.ordex.meta.PositionR\vfoundGroups\"\xcf\x03\n" +
+	"\ffound_groups\x18\b \x03(\v2\x14.ordex.meta.PositionR\vfoundGroups\"\xa7\x04\n" +
 	"\rMemberPreview\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12(\n" +
 	"\x10last_commit_time\x18\x02 \x01(\x03R\x0elastCommitTime\x12'\n" +
@@ -733,7 +750,9 @@ const file_internal_api_metapb_recovery_proto_rawDesc = "" +
 	"\brecovery\x18\b \x01(\v2\x14.ordex.meta.RecoveryR\brecovery\x12#\n" +
 	"\rhistory_error\x18\t \x01(\tR\fhistoryError\x12B\n" +
 	"\x0freplaced_tables\x18\n" +
-	" \x03(\v2\x19.ordex.meta.ReplacedTableR\x0ereplacedTablesB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
+	" \x03(\v2\x19.ordex.meta.ReplacedTableR\x0ereplacedTables\x12%\n" +
+	"\x0epreserved_path\x18\v \x01(\tR\rpreservedPath\x12/\n" +
+	"\x13preserved_timestamp\x18\f \x01(\x04R\x12preservedTimestampB-Z+ordex.invalid/ordex.git/internal/api/metapbb\x06proto3"
 
 var (
 	file_internal_api_metapb_recovery_proto_rawDescOnce sync.Once

@@ -606,9 +606,11 @@ type Admission struct {
 	// The applied position of the JoinRequest.
 	Applied *LogPosition `protobuf:"bytes,4,opt,name=applied,proto3" json:"applied,omitempty"`
 	// True if the leader's log contradicts that position.
-	HasDiverged   bool `protobuf:"varint,5,opt,name=has_diverged,json=hasDiverged,proto3" json:"has_diverged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasDiverged bool `protobuf:"varint,5,opt,name=has_diverged,json=hasDiverged,proto3" json:"has_diverged,omitempty"`
+	// True if meta's leader lacks the joiner's last entry, and may run on an old copy of its directory.
+	MayLoseCommits bool `protobuf:"varint,6,opt,name=may_lose_commits,json=mayLoseCommits,proto3" json:"may_lose_commits,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Admission) Reset() {
@@ -672,6 +674,13 @@ func (x *Admission) GetApplied() *LogPosition {
 func (x *Admission) GetHasDiverged() bool {
 	if x != nil {
 		return x.HasDiverged
+	}
+	return false
+}
+
+func (x *Admission) GetMayLoseCommits() bool {
+	if x != nil {
+		return x.MayLoseCommits
 	}
 	return false
 }
@@ -1042,7 +1051,7 @@ const file_internal_api_replicationpb_control_proto_rawDesc = "" +
 	" \x01(\bR\tisDamaged\x12\x1f\n" +
 	"\vkeeps_state\x18\v \x01(\bR\n" +
 	"keepsState\x122\n" +
-	"\x04last\x18\f \x01(\v2\x1e.ordex.replication.LogPositionR\x04last\"\xe1\x01\n" +
+	"\x04last\x18\f \x01(\v2\x1e.ordex.replication.LogPositionR\x04last\"\x8b\x02\n" +
 	"\tAdmission\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
@@ -1051,7 +1060,8 @@ const file_internal_api_replicationpb_control_proto_rawDesc = "" +
 	"membership\x18\x03 \x01(\v2\x1d.ordex.replication.MembershipR\n" +
 	"membership\x128\n" +
 	"\aapplied\x18\x04 \x01(\v2\x1e.ordex.replication.LogPositionR\aapplied\x12!\n" +
-	"\fhas_diverged\x18\x05 \x01(\bR\vhasDiverged\"\xa9\x02\n" +
+	"\fhas_diverged\x18\x05 \x01(\bR\vhasDiverged\x12(\n" +
+	"\x10may_lose_commits\x18\x06 \x01(\bR\x0emayLoseCommits\"\xa9\x02\n" +
 	"\x0eSnapshotHeader\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\"\n" +
 	"\rto_replica_id\x18\x02 \x01(\x04R\vtoReplicaId\x12\x12\n" +

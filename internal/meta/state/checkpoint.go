@@ -183,6 +183,11 @@ func (m *Machine) OpenSnapshot() (replication.Snapshot, error) { return m.captur
 // MakeDurable implements replication.StateMachine.
 func (m *Machine) MakeDurable(replication.Position) error { return m.saveState(m.checkpointPath) }
 
+// SaveCheckpointIn writes the checkpoint that Open would find in directory.
+func (m *Machine) SaveCheckpointIn(directory string) error {
+	return m.saveState(m.fileSystem.PathJoin(directory, checkpointFileName))
+}
+
 func (m *Machine) saveState(path string) error {
 	m.checkpointMutex.Lock()
 	defer m.checkpointMutex.Unlock()

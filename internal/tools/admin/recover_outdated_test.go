@@ -91,6 +91,46 @@ func TestOldCopiesOfMetaOverwriteNothingBeforeAStoreAnswers(t *testing.T) {
 	f.returnToLatestDirectories(latestPaths)
 }
 
+func TestMemberThatOldCopiesNeedForTheirQuorumKeepsItsLatestDirectory(t *testing.T) {
+	f := newMetaLossFixture(t, 3, "--disable-balancer")
+	f.replaceFourMetaDirectories()
+	for _, store := range f.cluster.Stores {
+		store.Kill()
+	}
+	copies, latest := f.cluster.Metas[:4], f.cluster.Metas[4]
+	f.start(copies...)
+	f.waitUntilMetaAnswers()
+	// An epoch of the copies that is not later would continue from the latest directory.
+	for range 5 {
+		for _, member := range copies {
+			member.Pause()
+		}
+		for _, member := range copies {
+			member.Kill()
+		}
+		f.start(copies...)
+		f.waitUntilMetaAnswers()
+	}
+	f.start(latest)
+	copies[0].Kill()
+	copies[1].Kill()
+	f.waitUntilMetaAnswers()
+	f.start(f.cluster.Stores...)
+	f.waitForOutdatedMembers(copies[2:])
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		_, err := f.PlanRecovery(t.Context())
+		require.ErrorContains(collector, err, "meta member "+latest.Address+" has timestamp")
+		require.NotContains(collector, err.Error(), latest.DataDirectory)
+	}, testTimeout, 100*time.Millisecond)
+
+	for _, member := range copies {
+		f.replaceDirectory(member, "")
+	}
+	f.start(copies...)
+	f.runRecovery(f.waitForPlan(func(plan *admin.RecoveryPlan) bool { return plan.Meta != nil && plan.CheckPreconditions() == nil }))
+	f.executeWithRetries("SELECT FROM later")
+}
+
 func (f *fixture) partitionStoresByFirstGroup() (members, others []*cluster.Process) {
 	status := f.getStatus()
 	for _, store := range status.Stores {

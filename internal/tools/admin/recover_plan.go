@@ -162,12 +162,18 @@ func (c *Client) planMetaRecovery(ctx context.Context, survey replication.MetaSu
 	if err != nil {
 		return nil, fmt.Errorf("read the state of meta member %s: %w", survivor.Address, err)
 	}
-	for _, alternative := range survey.ListAlternativeSurvivors() {
+	for _, alternative := range survey.ListRunningMembers() {
 		other, err := c.previewMember(ctx, alternative.Address)
-		if err != nil {
+		isAlternative := slices.Contains(survey.ListAlternativeSurvivors(), alternative)
+		if err != nil && isAlternative {
 			return nil, fmt.Errorf("read the state of meta member %s: %w", alternative.Address, err)
 		}
-		if other.Timestamp > preview.Timestamp {
+		if other.PreservedTimestamp > preview.Timestamp {
+			return nil, fmt.Errorf("meta member %s has timestamp %d in %s, and the members on old copies, such as %s, only %d; "+
+				"first make that its data directory, and restart the others on their latest directories, or on empty ones",
+				alternative.Address, other.PreservedTimestamp, other.PreservedPath, survivor.Address, preview.Timestamp)
+		}
+		if other.Timestamp > preview.Timestamp && isAlternative {
 			return nil, fmt.Errorf("meta member %s has timestamp %d, and the members on old copies, such as %s, only %d; "+
 				"first restart those on their latest directories, or on empty ones", alternative.Address, other.Timestamp, survivor.Address, preview.Timestamp)
 		}
