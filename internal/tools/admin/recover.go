@@ -274,7 +274,7 @@ func (r *tableRecovery) verifyTable(ctx context.Context, table *catalog.Table) e
 	for passCount := 0; len(table.Indexes) > 1; passCount++ {
 		current, indexes, err := r.findWrongIndexes(ctx, table)
 		if err != nil {
-			return err
+			return cmp.Or(r.findUnindexableRows(ctx, table), err)
 		}
 		if len(indexes) == 0 {
 			break

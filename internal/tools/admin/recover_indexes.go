@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -40,6 +41,30 @@ func (r *indexRepair) run(ctx context.Context) error {
 	}
 	fmt.Fprintf(r.output, "Index %s: removed %d entries and added %d.\n", r.index.Name, r.removedCount.Load(), r.addedCount.Load())
 	return nil
+}
+
+// findUnindexableRows returns an error for each index in which a row can have no entry, as after a lost DROP INDEX. The stores
+// cannot compute the digest of such an index. It returns nil if it finds none, also because the rows are unreadable.
+func (r *tableRecovery) findUnindexableRows(ctx context.Context, table *catalog.Table) error {
+	scan, problems := &indexRepair{tableRecovery: r, table: table}, make([]error, len(table.Indexes))
+	_ = scan.visitPages(ctx, table.GetPrimaryIndex(), "checking the entries of "+table.GetKey(), func(_ context.Context, _ *kv.Reader, rows []keyValue) error {
+		for position, index := range table.Indexes {
+			deriver, err := newEntryDeriver(table, index)
+			if err != nil {
+				return err
+			}
+			for rowIndex := 0; position > 0 && index.State == catalog.IndexPublic && err == nil && rowIndex < len(rows); rowIndex++ {
+				_, err = deriver.deriveEntries(rows[rowIndex])
+			}
+			if err != nil {
+				scan.mutex.Lock()
+				problems[position] = fmt.Errorf("a row can have no entry in index %s, so drop that index or its constraint: %w", catalog.QuoteName(index.Name), err)
+				scan.mutex.Unlock()
+			}
+		}
+		return nil
+	})
+	return errors.Join(problems...)
 }
 
 // visitPages reads the ranges of scanned in parallel, each at a snapshot of its own.

@@ -152,6 +152,27 @@ func TestRecoveryKeepsRowsThatFollowLostSchemaChanges(t *testing.T) {
 	}
 }
 
+func TestRecoveryNamesTheIndexesThatRowsAfterALostDropDoNotFit(t *testing.T) {
+	f := newMetaLossFixture(t, 3, "--disable-balancer")
+	f.execute(`CREATE TABLE notes (id int PRIMARY KEY, body text, divisor int);
+		CREATE INDEX by_body ON notes (body); CREATE INDEX by_ratio ON notes ((id / divisor)); CREATE INDEX by_divisor ON notes (divisor)`)
+	f.stopMetaSurvivor()
+	f.executeWithRetries("DROP INDEX IF EXISTS by_body, by_ratio")
+	f.executeWithRetries("INSERT INTO notes SELECT 1, string_agg(md5(n::text), ''), 0 FROM generate_series(1, 200) n ON CONFLICT DO NOTHING")
+	// The second write resolves the intents of the first, so that row survives.
+	f.executeWithRetries("UPDATE notes SET divisor = divisor")
+	plan, _ := f.loseMetaQuorum()
+	err := f.Recover(t.Context(), plan, t.Output(), nil)
+	require.ErrorContains(t, err, "no entry in index by_body")
+	require.ErrorContains(t, err, "no entry in index by_ratio")
+	require.NotContains(t, err.Error(), "by_divisor")
+
+	f.executeWithRetries("DROP INDEX IF EXISTS by_body, by_ratio")
+	f.runRecovery(f.planRecovery())
+	f.executeWithRetries("SELECT count(*) FROM notes")
+	assert.Equal(t, 1, f.queryInteger("SELECT count(*) FROM notes WHERE divisor = 0"))
+}
+
 // stopStoresOfGroup kills the stores of the first group, which have no replica of some other groups.
 func (f *fixture) stopStoresOfGroup() (stopped []*cluster.Process) {
 	status := f.getStatus()
