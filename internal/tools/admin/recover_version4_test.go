@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -22,7 +23,7 @@ func newFixtureBeforeUpgrade(t *testing.T, storeCount int, metaFlags ...string) 
 	require.NoError(t, os.Symlink(clustertest.BuildRelease(t, clustertest.Version4Commit), linkPath))
 	flags := map[cluster.Role][]string{cluster.RoleMeta: append(metaFlags, "--gc-delay=1s")}
 	f := newFixtureWith(t, cluster.Options{Binary: linkPath, StoreCount: storeCount, Flags: flags})
-	processes := slices.Concat(f.cluster.Metas, f.cluster.Stores)
+	processes := slices.Concat(f.cluster.Gateways, f.cluster.Stores, f.cluster.Metas)
 	for _, process := range processes {
 		process.Terminate()
 	}
@@ -32,16 +33,18 @@ func newFixtureBeforeUpgrade(t *testing.T, storeCount int, metaFlags ...string) 
 		member.Command = append(member.Command, "--runtime-dir", t.TempDir())
 	}
 	f.start(processes...)
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		var err error
+		f.connection, err = pgx.Connect(t.Context(), f.cluster.DSNs[0])
+		require.NoError(collector, err)
+	}, testTimeout, 100*time.Millisecond)
 	f.executeWithRetries("SELECT count(*) FROM items")
 	f.waitUntil(func(status *admin.Status) bool { return status.UnderReplicatedGroupCount == 0 && status.IsBalanced })
 	return f
 }
 
 func TestRecoveryBeforeUpgradeWaitsForGroupsOfLostEntries(t *testing.T) {
-	options := cluster.Options{Binary: clustertest.BuildRelease(t, clustertest.Version4Commit), DataDirectory: t.TempDir()}
-	clustertest.Start(t, options).Stop()
-	options.Binary, options.Flags = "", map[cluster.Role][]string{cluster.RoleMeta: {"--gc-delay=1s", "--runtime-dir", t.TempDir()}}
-	f := newFixtureWith(t, options)
+	f := newFixtureBeforeUpgrade(t, 3)
 	require.NoError(t, f.Split(t.Context(), "items", 12, nil))
 	f.stopMetaSurvivor()
 	newStores, _ := f.addStores(6)
