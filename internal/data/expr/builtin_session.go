@@ -108,7 +108,7 @@ func HasSessionEffect(root Expr) bool {
 	})
 }
 
-var statelessVolatileFunctions = strings.Fields("random clock_timestamp pg_sleep gen_random_uuid uuidv4 uuid_generate_v4 uuidv7")
+var statelessVolatileFunctions = strings.Fields("random clock_timestamp pg_sleep gen_random_uuid uuidv4 uuid_generate_v4 uuidv7 " + executionNumberName)
 
 func sleepSeconds(ctx *Context, values arguments) (types.Datum, error) {
 	if seconds := values[0].Float(); seconds > 0 {

@@ -26,3 +26,18 @@ func NewVolatileListCall(name string, result types.Type, parameters []types.Type
 	}
 	return overload.newCall(operands...), nil
 }
+
+const executionNumberName = "execution_number"
+
+// NewExecutionNumber returns a volatile bigint that has another value in each evaluation of a statement.
+func NewExecutionNumber() Expr {
+	return (&function{name: executionNumberName, result: types.Int8, volatility: volatile, evaluate: func(ctx *Context, _ arguments) (types.Datum, error) {
+		return types.NewInt(int64(ctx.VolatileCallCount)), nil
+	}}).newCall()
+}
+
+// IsExecutionNumber reports whether node is a result of NewExecutionNumber.
+func IsExecutionNumber(node Expr) bool {
+	call, isCall := node.(*Call)
+	return isCall && call.function.name == executionNumberName
+}

@@ -27,7 +27,7 @@ func assignBarriers(stages []*stage) (variesSetting bool) {
 		for _, inner := range append([][]*stage{s.children}, s.branches...) {
 			hasChange = assignBarriers(inner) && !runsOnce || hasChange
 		}
-		s.hasBarrier = hasChange || variesSetting && !runsOnce && plan.ContainsExpression([]plan.Step{s.step}, expr.ReadsSetting)
+		s.hasBarrier = s.hasBarrier || hasChange || variesSetting && !runsOnce && plan.ContainsExpression([]plan.Step{s.step}, expr.ReadsSetting)
 		variesSetting = variesSetting || hasChange
 	}
 	return variesSetting

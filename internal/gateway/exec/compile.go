@@ -128,6 +128,9 @@ func (c *compiler) compileSteps(steps []plan.Step, groupStarts []int, rootDepth 
 			}
 			s.children = c.compileSteps(step.Build, []int{outerCount}, 0)
 			s.intersectionEstimates.buildKeyCount.Store(int64(step.FilterKeyCount))
+		case *plan.Values:
+			// A shared query keeps the rows of only one execution.
+			s.hasBarrier = len(step.Rows) == 1 && slices.ContainsFunc(step.Rows[0], expr.IsExecutionNumber)
 		case *plan.SharedScan:
 			s.sharedStages = c.compileShared(step.Source)
 		case *plan.Limit:

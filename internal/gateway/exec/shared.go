@@ -21,6 +21,9 @@ type sharedResult struct {
 	// rows holds the rows of input i from rowStarts[i] up to rowStarts[i+1]. Inputs are evaluated in order.
 	rows      *rowList
 	rowStarts []int
+	// execution is plan.SharedQuery.Execution, and executionNumber its value in the inputs.
+	execution       *plan.Column
+	executionNumber int64
 	// recursion is set for a recursive query, and replaces rowStarts.
 	recursion *recursion
 	// locksRows reports that the evaluation must not run ahead of a scan that may stop early.
@@ -36,7 +39,7 @@ func (q *Query) getSharedResult(s *stage, source *plan.SharedQuery) *sharedResul
 	return getStageState(q, source, func() *sharedResult {
 		inputSlots := appendColumnSlots(nil, source.Inputs)
 		result := &sharedResult{
-			query: q, account: q.newAccount(s, memoryForRows), rowStarts: []int{0}, locksRows: s.locksRows,
+			query: q, account: q.newAccount(s, memoryForRows), rowStarts: []int{0}, locksRows: s.locksRows, execution: source.Execution,
 			inputRow: newHeldRow(inputSlots), inputs: rowBuffer{slots: inputSlots}, rows: q.newRowList(s, source.Outputs),
 		}
 		if step, isIteration := source.Steps[0].(*plan.Iterate); isIteration && step.IsRecursion {
@@ -56,6 +59,10 @@ func (r *sharedResult) encodeInput() []byte {
 
 // addInput returns the number of the input in the shared row.
 func (r *sharedResult) addInput() (int, error) {
+	if r.execution != nil && r.executionNumber != r.query.row[r.execution.Slot].Int() {
+		r.executionNumber = r.query.row[r.execution.Slot].Int()
+		r.dropRows()
+	}
 	index, byteCount := r.keys.add(r.encodeInput())
 	if byteCount > 0 {
 		byteCount += r.inputs.appendRow(r.query.row)
@@ -110,9 +117,13 @@ func (r *sharedResult) addRow() error { return r.rows.appendRow(r.query.row) }
 func (r *sharedResult) discardReadAhead() { r.pipeline.discardReadAhead() }
 
 func (r *sharedResult) close() {
+	r.dropRows()
+	r.err, r.hasCompleteScan = nil, false
+}
+
+func (r *sharedResult) dropRows() {
 	r.pipeline.close()
 	clear(r.inputRow.values)
-	r.err, r.hasCompleteScan = nil, false
 	r.keys.Reset()
 	r.inputs.close()
 	r.rows.close()
@@ -143,6 +154,10 @@ func (s *sharedExpansion) open(output demand) {
 
 func (s *sharedExpansion) start() error {
 	s.inputIndex, s.rowCount = -1, 0
+	if s.result.execution != nil {
+		// The list may have been emptied since the last read.
+		s.cursor.Close()
+	}
 	s.inputRow.save(s.result.query.row)
 	return nil
 }

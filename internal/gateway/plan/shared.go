@@ -10,6 +10,8 @@ type SharedQuery struct {
 	// Inputs lists the slots of enclosing pipelines that Steps read.
 	Inputs  []Column
 	Outputs []int
+	// Execution, unless nil, is the one of Inputs that has an expr.NewExecutionNumber. A new value drops the rows so far.
+	Execution *Column
 }
 
 // SharedScan emits, for each input row, the rows of Source, with Source.Outputs[i] in Slots[i].

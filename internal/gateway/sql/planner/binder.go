@@ -53,6 +53,10 @@ type binder struct {
 	subqueryNames map[*pg.SubLink]string
 	// joinedSubqueries has the tests that PostgreSQL can turn into joins.
 	joinedSubqueries map[*pg.SubLink]bool
+	// pendingShared has the correlated, volatile shared queries whose enclosing SELECT is being bound.
+	pendingShared []*reusableQuery
+	// volatileJoinInputs has the shared inputs of full joins that call a volatile function.
+	volatileJoinInputs []*logical.SharedQuery
 	// quotedLiterals lets an input error point at the literal that it quotes.
 	quotedLiterals    []*pg.A_Const
 	literalParameters []LiteralParameter

@@ -61,7 +61,7 @@ func (b *binder) bindFromItem(s *scope, node *pg.Node) ([]*source, error) {
 			outer = s.withSources(nil)
 		}
 		if !typed.RangeSubselect.Lateral && s.derivedTables != nil {
-			bindSubquery = b.bindFullJoinInput
+			bindSubquery = b.bindFullJoinSubquery
 		}
 		item, err = bindSubquery(s, outer.withClause("FROM clause of their own query level"), typed.RangeSubselect.Subquery.GetSelectStmt())
 		alias = typed.RangeSubselect.Alias

@@ -15,7 +15,7 @@ import (
 func (b *binder) bindFullJoin(s *scope, node *pg.JoinExpr) ([]*source, error) {
 	derivedTables := s.derivedTables
 	if derivedTables == nil {
-		derivedTables = map[*pg.SelectStmt]*reusableQuery{}
+		derivedTables = map[fullJoinInput]*reusableQuery{}
 	}
 	var branches []logical.Branch
 	var sources []*source
@@ -39,7 +39,7 @@ func (b *binder) bindFullJoin(s *scope, node *pg.JoinExpr) ([]*source, error) {
 		branches = append(branches, branch)
 	}
 	unmatched := branches[1].Query
-	if !unmatched.IsDeterministic() {
+	if !unmatched.IsDeterministic() || hasOwnSharedQuery(unmatched, branches[0].Query, (*logical.Query).IsVolatile) {
 		return nil, newUnsupportedError(noLocation, "FULL JOIN with a volatile function, a LIMIT or an ordered aggregate outside its subqueries in FROM")
 	}
 	unmatched.Relations[len(unmatched.Relations)-1].Join = plan.Anti
@@ -118,14 +118,28 @@ func getFirstSlot(value expr.Expr) int {
 	return -1
 }
 
-// bindFullJoinInput binds a subquery in FROM of a full join, whose halves must see the same rows.
-func (b *binder) bindFullJoinInput(s, outer *scope, node *pg.SelectStmt) (*source, error) {
-	if s.derivedTables[node] == nil {
-		s.derivedTables[node] = &reusableQuery{name: "input of full join", definition: node, outer: outer}
+// fullJoinInput identifies a subquery or a reference to a view in FROM of a full join.
+type fullJoinInput struct {
+	subquery *pg.SelectStmt
+	view     *pg.RangeVar
+}
+
+// bindFullJoinSubquery is bindFullJoinInput for a subquery.
+func (b *binder) bindFullJoinSubquery(s, outer *scope, node *pg.SelectStmt) (*source, error) {
+	return b.bindFullJoinInput(s, outer, fullJoinInput{subquery: node}, node)
+}
+
+// bindFullJoinInput binds node, the definition of input. Both halves of the join must see the same rows.
+func (b *binder) bindFullJoinInput(s, outer *scope, input fullJoinInput, node *pg.SelectStmt) (*source, error) {
+	if s.derivedTables[input] == nil {
+		s.derivedTables[input] = &reusableQuery{name: "input of full join", definition: node, outer: outer}
 	}
-	use, err := b.bindUse(s.derivedTables[node])
+	use, err := b.bindUse(s.derivedTables[input])
 	if err != nil {
 		return nil, err
+	}
+	if shared := s.derivedTables[input].shared; shared != nil && shared.Query.ContainsExpression(expr.IsVolatile) {
+		b.volatileJoinInputs = append(b.volatileJoinInputs, shared)
 	}
 	s.block.Relations = append(s.block.Relations, &logical.Relation{Query: use.query})
 	return &source{columns: slices.Clone(use.targets)}, nil

@@ -27,7 +27,7 @@ func (b *binder) bindRefresh(node *pg.RefreshMatViewStmt, statement *Statement) 
 		return nil, err
 	}
 	s, view := newScope(nil), catalog.GetView(table)
-	item, err := b.bindView(s, view)
+	item, err := b.bindView(s, view, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -87,6 +87,7 @@ func (b *binder) bindRecursion(common *commonTable) error {
 		query := &logical.Query{Relations: []*logical.Relation{{Query: term.query}}, Conditions: []expr.Expr{isSelected}}
 		branches = append(branches, logical.Branch{Query: query, Outputs: listValues(term.targets)})
 	}
+	repeatVolatileRelations(branches[0].Query)
 	if err := b.unifyLastBranch(branches, recursive.targets); err != nil {
 		return err
 	}
@@ -151,5 +152,6 @@ func (b *binder) iterateBranches(common *commonTable, branches []logical.Branch,
 	}
 	common.shared.Inputs, _ = (&logical.Relation{Query: query}).GetSlots()
 	common.shared.Inputs.RemoveAll(logical.GetInputSlots(previous))
+	b.addPendingShared(&common.reusableQuery)
 	return nil
 }

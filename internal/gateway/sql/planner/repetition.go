@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ordex.invalid/ordex.git/internal/data/expr"
+	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/plan"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/logical"
 )
@@ -19,12 +20,83 @@ func canRepeat(query *logical.Query) bool {
 
 func repeatVolatileRelations(query *logical.Query) { query.IsRepeated = canRepeat(query) }
 
+// addPendingShared follows the creation of r.shared.
+func (b *binder) addPendingShared(r *reusableQuery) {
+	if !r.shared.Inputs.IsEmpty() && r.shared.Query.ContainsExpression(expr.IsVolatile) {
+		b.pendingShared = append(b.pendingShared, r)
+		// In a recursive query it would apply to each iteration.
+		r.shared.Query.IsRepeated = r.shared.Iteration == nil
+	}
+}
+
+// repeatSharedQueries makes each execution of result evaluate its own pendingShared, which are among those from firstIndex on.
+func (b *binder) repeatSharedQueries(result *boundSelect, firstIndex int) {
+	var own []*logical.SharedQuery
+	others := slices.DeleteFunc(b.pendingShared[firstIndex:], func(r *reusableQuery) bool {
+		isOwn := r.owner == nil || r.owner == result.level
+		if isOwn {
+			own = append(own, r.shared)
+		}
+		return isOwn
+	})
+	b.pendingShared = b.pendingShared[:firstIndex+len(others)]
+	if len(b.volatileJoinInputs) > 0 && !canMerge(result) {
+		b.repeatFullJoinInputs(result.query)
+	}
+	b.numberExecutions(result.query, own)
+}
+
+// repeatFullJoinInputs makes each execution of a correlated query evaluate the volatileJoinInputs in its FROM.
+func (b *binder) repeatFullJoinInputs(query *logical.Query) {
+	if len(b.volatileJoinInputs) == 0 || !isCorrelated(query) {
+		return
+	}
+	var own []*logical.SharedQuery
+	var collectInputs func(*logical.Query)
+	collectInputs = func(query *logical.Query) {
+		for _, relation := range query.Relations {
+			if scan := relation.Shared; scan != nil && slices.Contains(b.volatileJoinInputs, scan.Source) && scan.Source.Inputs.IsEmpty() {
+				scan.Source.Query.IsRepeated, own = true, append(own, scan.Source)
+			} else if child := relation.Query; child != nil && !child.IsCommonTable && relation.Join != plan.First && relation.Join != plan.Single {
+				collectInputs(child)
+			}
+		}
+	}
+	collectInputs(query)
+	b.numberExecutions(query, own)
+}
+
+// numberExecutions gives own, shared queries inside a correlated query, the number of its execution as a further input.
+// Otherwise executions with equal inputs would have the same rows.
+func (b *binder) numberExecutions(query *logical.Query, own []*logical.SharedQuery) {
+	if len(own) == 0 || !isCorrelated(query) {
+		return
+	}
+	inner, number := *query, logical.ConvertColumn(b.slots.Add("execution", types.Int8))
+	for _, shared := range inner.AppendSharedQueries(nil) {
+		if inputs, _ := (&logical.Relation{Query: shared.Query}).GetSlots(); inputs.Has(number.Slot) || slices.Contains(own, shared) {
+			shared.Inputs.Add(number.Slot)
+			// A batch of row locks can let the next execution start before the scans of this one have ended.
+			if shared.Execution == nil && !locksRows(&inner) {
+				shared.Execution = &number
+			}
+		}
+	}
+	repeatVolatileRelations(&inner)
+	counter := &plan.Values{Rows: [][]expr.Expr{{expr.NewExecutionNumber()}}, Slots: []int{number.Slot}}
+	*query = logical.Query{Relations: []*logical.Relation{{Values: counter}, {Query: &inner}}, IsRepeated: true}
+}
+
 // canMerge reports whether PostgreSQL merges result into a query that has it in FROM.
 func canMerge(result *boundSelect) bool {
 	query := result.query
+	outerSlots, _ := (&logical.Relation{Query: query}).GetSlots()
 	return result.hasPlainRows && !query.HasLimit() && len(query.Order)+len(query.DistinctKeys) == 0 &&
 		!slices.ContainsFunc(query.Definitions, func(definition logical.Definition) bool { return expr.IsVolatile(definition.Value) }) &&
-		!slices.ContainsFunc(query.Relations, func(r *logical.Relation) bool { return r.Join == plan.Single && r.ContainsExpression(expr.IsVolatile) })
+		!slices.ContainsFunc(query.Relations, func(r *logical.Relation) bool {
+			return r.Join == plan.Single && r.ContainsExpression(expr.IsVolatile) ||
+				r.Join == plan.Left && logical.GetInputSlots(r.Query.Conditions...).Intersects(outerSlots)
+		})
 }
 
 // addJoinedSubqueries records the conjuncts of a WHERE or ON condition that are EXISTS, NOT EXISTS or ANY.

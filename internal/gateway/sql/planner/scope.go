@@ -47,7 +47,7 @@ type level struct {
 	groupingSets  []logical.SlotSet
 	groupingCalls []groupingCall
 	// derivedTables is set for the halves of a full join, which share it.
-	derivedTables map[*pg.SelectStmt]*reusableQuery
+	derivedTables map[fullJoinInput]*reusableQuery
 	fullJoinColumns
 }
 

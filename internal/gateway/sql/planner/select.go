@@ -39,11 +39,16 @@ func (b *binder) bindTopSelect(node *pg.SelectStmt, statement *Statement) (*logi
 
 // bindSelect binds a query inside another statement.
 func (b *binder) bindSelect(parent *scope, node *pg.SelectStmt) (*boundSelect, error) {
+	pendingCount := len(b.pendingShared)
 	result, err := b.bindSelectClauses(parent, node)
+	if err == nil {
+		err = b.bindLockingClauses(result.scope, node, false)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return result, b.bindLockingClauses(result.scope, node, false)
+	b.repeatSharedQueries(result, pendingCount)
+	return result, nil
 }
 
 // bindResolvedSelect is bindSelect with a slot for every target.
@@ -134,9 +139,7 @@ func (b *binder) bindSelectClauses(parent *scope, node *pg.SelectStmt) (*boundSe
 	if err := b.addWindowStages(result, node); err != nil {
 		return nil, err
 	}
-	if !canMerge(result) {
-		repeatVolatileRelations(result.query)
-	}
+	result.query.IsRepeated = canRepeat(result.query) && !canMerge(result)
 	return result, b.checkUnusedCommonTables(s)
 }
 

@@ -85,7 +85,7 @@ func (b *binder) bindUserRelation(s *scope, node *pg.RangeVar) (item *source, er
 		item, err = b.addVirtualTable(s, node, pgcatalog.NewSequenceRelation(entry.GetID()))
 		dependency = nil
 	case catalog.KindView:
-		item, err = b.bindView(s, entry.(*catalog.Object))
+		item, err = b.bindView(s, entry.(*catalog.Object), node)
 	default:
 		b.unpopulatedViewError = cmp.Or(b.unpopulatedViewError, entry.(*catalog.Table).CheckPopulated())
 		var table *logical.Table
@@ -129,7 +129,7 @@ func (b *binder) inspectView(view *catalog.Object, query *pg.Node) (*boundSelect
 func verifyView(schema *catalog.Catalog, view *catalog.Object, options Options) error {
 	b := newBinder(schema, options)
 	b.stored = &storedText{isInspected: true}
-	_, err := b.bindView(newScope(nil), view)
+	_, err := b.bindView(newScope(nil), view, nil)
 	return err
 }
 
@@ -137,7 +137,7 @@ func verifyView(schema *catalog.Catalog, view *catalog.Object, options Options) 
 func DescribeViewColumns(schema *catalog.Catalog, view *catalog.Object) ([]catalog.Column, error) {
 	b := newBinder(schema, Options{})
 	b.stored = &storedText{isInspected: true}
-	item, err := b.bindView(newScope(nil), view)
+	item, err := b.bindView(newScope(nil), view, nil)
 	columns := slices.Clone(view.View.Columns)
 	for position := 0; position < len(columns) && err == nil; position++ {
 		if b.getCollation(item.columns[position].value).isASCII() && columns[position].Type.Element().IsText() {
@@ -152,8 +152,8 @@ func LacksGroupingKey(schema *catalog.Catalog, view *catalog.Object) bool {
 	return sqlerror.HasCode(verifyView(schema, view, Options{}), pgerrcode.GroupingError)
 }
 
-// bindView adds the query of view to s.block as a subquery, which the optimizer merges like any other.
-func (b *binder) bindView(s *scope, view *catalog.Object) (*source, error) {
+// bindView adds the query of view to s.block as a subquery, which the optimizer merges like any other. reference is its FROM item, or nil.
+func (b *binder) bindView(s *scope, view *catalog.Object, reference *pg.RangeVar) (*source, error) {
 	const textBytesPerExpression = 16
 	text := b.catalog.ExpandViewQuery(view)
 	b.expressionCount += len(text) / textBytesPerExpression
@@ -183,7 +183,12 @@ func (b *binder) bindView(s *scope, view *catalog.Object) (*source, error) {
 	if !b.stored.isInspected {
 		b.stored.owner = b.catalog.NewPrincipal(view.GetOwnerID())
 	}
-	item, err := b.bindDerivedTable(s, newScope(nil), query.GetSelectStmt())
+	var item *source
+	if s.derivedTables != nil {
+		item, err = b.bindFullJoinInput(s, newScope(nil), fullJoinInput{view: reference}, query.GetSelectStmt())
+	} else {
+		item, err = b.bindDerivedTable(s, newScope(nil), query.GetSelectStmt())
+	}
 	if err != nil {
 		cause := *sqlerror.Convert(err)
 		cause.Position = 0

@@ -45,6 +45,7 @@ func (b *binder) bindSubquery(s *scope, node *pg.SubLink, isNegated, treatsNullA
 		return nil, newError(node.Location, pgerrcode.SyntaxError, "subquery must return only one column")
 	}
 	b.subqueryNames[node] = result.targets[0].name
+	b.repeatFullJoinInputs(result.query)
 	repeatVolatileRelations(result.query)
 	result.query, err = b.guardScalarSubquery(s, result.query)
 	if err != nil {
@@ -65,6 +66,7 @@ func (b *binder) bindRowSubquery(s *scope, node *pg.SubLink, fieldCount int) ([]
 	if err := checkColumnCount(node, len(result.targets), fieldCount); err != nil {
 		return nil, err
 	}
+	b.repeatFullJoinInputs(result.query)
 	repeatVolatileRelations(result.query)
 	result.query, err = b.guardScalarSubquery(s, result.query)
 	if err != nil {
@@ -189,6 +191,7 @@ func (b *binder) bindQuantifiedSubquery(s *scope, node *pg.SubLink, isNegated, t
 	}
 	hasNullCase := mayBeNull && (!treatsNullAsFalse || isNegated)
 	if !b.joinedSubqueries[node] {
+		b.repeatFullJoinInputs(query)
 		repeatVolatileRelations(query)
 	}
 	if hasNullCase && query.IsRepeated && !locksRows(query) {

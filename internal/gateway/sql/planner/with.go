@@ -27,6 +27,8 @@ type reusableQuery struct {
 	outer      *scope
 	firstUse   *boundSelect
 	shared     *logical.SharedQuery
+	// owner is the query that has the WITH clause, or nil for another kind of subquery.
+	owner *level
 }
 
 // bindUse returns one more use of r.
@@ -40,18 +42,33 @@ func (b *binder) bindUse(r *reusableQuery) (*boundSelect, error) {
 			// The first use has taken the working table.
 			return nil, sqlerror.NewUnsupported("a second use of a subquery that refers to its enclosing recursive query")
 		}
-		if err != nil || use == r.firstUse || use.query.IsDeterministic() {
+		if err != nil || use == r.firstUse || haveEqualRows(use.query, r.firstUse.query) {
 			return use, err
 		}
 		b.removeRepeatedLocks(lockCount)
 		r.shared = &logical.SharedQuery{Name: r.name, Query: use.query, Outputs: listTargetSlots(use.targets)}
 		r.shared.Inputs, _ = (&logical.Relation{Query: use.query}).GetSlots()
+		b.addPendingShared(r)
 		r.readShared(r.firstUse)
 		b.restoreDeferredColumns(r.firstUse)
 	}
 	use := &boundSelect{scope: newScope(r.outer), targets: b.copyTargets(r.name, r.firstUse.targets)}
 	r.readShared(use)
 	return use, b.checkComplexity()
+}
+
+// haveEqualRows reports whether second, another binding of the text of first, is certain to give the same rows.
+func haveEqualRows(second, first *logical.Query) bool {
+	return second.IsDeterministic() && !hasOwnSharedQuery(second, first, func(query *logical.Query) bool {
+		// To share a correlated query takes memory for each outer row, which the ties of a nested LIMIT are not worth.
+		return query.IsVolatile() || !query.IsDeterministic() && !isCorrelated(second)
+	})
+}
+
+// hasOwnSharedQuery reports whether second, another binding of the text of first, has a shared query of its own whose definition matches.
+func hasOwnSharedQuery(second, first *logical.Query, matches func(*logical.Query) bool) bool {
+	common := first.AppendSharedQueries(nil)
+	return slices.ContainsFunc(second.AppendSharedQueries(common)[len(common):], func(shared *logical.SharedQuery) bool { return matches(shared.GetDefinition()) })
 }
 
 // copyTargets returns the select list of the named query with new slots.
@@ -94,7 +111,7 @@ func (b *binder) newStatementScope(parent *scope, with *pg.WithClause) (*scope, 
 		if slices.ContainsFunc(s.commonTables, func(other *commonTable) bool { return other.node.Ctename == node.Ctename }) {
 			return nil, newError(node.Location, pgerrcode.DuplicateAlias, `WITH query name "%s" specified more than once`, node.Ctename)
 		}
-		query := reusableQuery{name: node.Ctename, definition: node.Ctequery.GetSelectStmt(), outer: s.withSources(nil)}
+		query := reusableQuery{name: node.Ctename, definition: node.Ctequery.GetSelectStmt(), outer: s.withSources(nil), owner: s.level}
 		s.commonTables = append(s.commonTables, &commonTable{node: node, reusableQuery: query})
 	}
 	for i := 0; i < len(s.commonTables) && with.GetRecursive(); i++ {

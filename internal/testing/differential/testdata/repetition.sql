@@ -12,6 +12,7 @@ SELECT * FROM generate_series(1, 3) i, LATERAL (SELECT sum(n + i) OVER () FROM r
 SELECT * FROM generate_series(1, 3) i, LATERAL (SELECT unnest(ARRAY[n, i]) FROM rp_call) b ORDER BY 1, 2;
 SELECT * FROM generate_series(1, 3) i, LATERAL (SELECT n + i FROM rp_call UNION SELECT -i) b ORDER BY 1, 2;
 SELECT * FROM generate_series(1, 3) i, LATERAL (SELECT n + i + nextval('rp_other_calls') FROM rp_call) b ORDER BY i;
+SELECT * FROM generate_series(1, 3) i, LATERAL (SELECT n FROM rp_call LEFT JOIN rp_items ON kind = i) b ORDER BY i;
 SELECT * FROM generate_series(1, 3) i, LATERAL (SELECT n + i FROM rp_call) b ORDER BY i;
 
 -- IN, ALL and EXISTS, also for equal outer values.
@@ -45,6 +46,24 @@ SELECT (WITH a AS (SELECT * FROM rp_call) SELECT max(n) FROM (SELECT i) b LEFT J
 SELECT (SELECT max(n) FROM rp_items LEFT JOIN nextval('rp_calls') n ON n >= i) FROM generate_series(1, 3) i ORDER BY i;
 SELECT ARRAY(SELECT m FROM rp_items LEFT JOIN (SELECT (SELECT nextval('rp_other_calls')) * 100 + nextval('rp_calls') m) a ON m >= i WHERE kind = i) FROM generate_series(1, 3) i ORDER BY i;
 SELECT nextval('rp_calls'), nextval('rp_other_calls');
-DROP VIEW rp_call;
+
+-- A shared query runs again for equal outer values.
+SELECT (WITH a AS (SELECT n, kind FROM rp_call) SELECT max(a.n) FROM a JOIN a b USING (n)) FROM rp_items ORDER BY id;
+SELECT (WITH RECURSIVE r (n, depth) AS (SELECT nextval('rp_calls'), 1 UNION ALL SELECT nextval('rp_calls'), depth + 1 FROM r WHERE depth < kind) SELECT sum(n) FROM r) FROM rp_items ORDER BY id;
+SELECT ARRAY(WITH a AS (SELECT n + o.kind n FROM rp_call) SELECT (SELECT n FROM a WHERE id > 0) FROM rp_items WHERE id < (SELECT n FROM a) % 4 + 2) FROM rp_items o ORDER BY id;
+SELECT (SELECT sum(n) FROM (SELECT 1 id, nextval('rp_calls') + o.kind n) a FULL JOIN rp_items USING (id)) FROM rp_items o ORDER BY id;
+SELECT (SELECT sum(n) FROM (SELECT 1 id, nextval('rp_calls') n) a FULL JOIN (SELECT id FROM rp_items WHERE id < 3) b USING (id) WHERE i > 0) FROM generate_series(1, 3) i ORDER BY i;
+SET ordex.query_memory_budget = '128kB';
+SELECT count(DISTINCT code) FROM (SELECT (WITH a AS (SELECT gen_random_uuid() code, i % 2) SELECT code FROM a JOIN a b USING (code)) FROM generate_series(1, 5000) i) codes;
+RESET ordex.query_memory_budget;
+
+-- All uses of a query see the same rows of the shared queries in it.
+CREATE VIEW rp_numbered AS WITH a AS (SELECT id, nextval('rp_calls') n FROM rp_items) SELECT * FROM a WHERE n > (SELECT min(n) FROM a);
+WITH c AS (SELECT * FROM rp_numbered) SELECT count(*) FROM c JOIN c d USING (n);
+WITH c AS (WITH RECURSIVE r (i, token) AS (SELECT 1, gen_random_uuid() UNION ALL SELECT i + 1, gen_random_uuid() FROM r WHERE i < 3) SELECT * FROM r) SELECT count(*) FROM c JOIN c d USING (token);
+SELECT setval('rp_calls', 1, false);
+SELECT n, i FROM rp_numbered FULL JOIN generate_series(1, 9) i ON i = n ORDER BY i;
+SELECT n, i FROM rp_call FULL JOIN generate_series(6, 8) i ON i = n ORDER BY i;
+DROP VIEW rp_call, rp_numbered;
 DROP TABLE rp_items;
 DROP SEQUENCE rp_calls, rp_other_calls;

@@ -18,6 +18,28 @@ type SharedQuery struct {
 	Iteration *plan.Iterate
 	// IsEndless marks a recursive query without an end condition.
 	IsEndless bool
+	// Execution becomes plan.SharedQuery.Execution.
+	Execution *plan.Column
+}
+
+// GetDefinition returns Query without the aggregate that packs the rows of an iteration.
+func (s *SharedQuery) GetDefinition() *Query {
+	if s.Iteration == nil {
+		return s.Query
+	}
+	return s.Query.Relations[0].Query
+}
+
+// AppendSharedQueries appends the shared queries that q reads, directly or not, and that list lacks. Each follows those that it reads.
+func (q *Query) AppendSharedQueries(list []*SharedQuery) []*SharedQuery {
+	for _, relation := range q.Relations {
+		if relation.Query != nil {
+			list = relation.Query.AppendSharedQueries(list)
+		} else if scan := relation.Shared; scan != nil && !slices.Contains(list, scan.Source) {
+			list = append(scan.Source.Query.AppendSharedQueries(list), scan.Source)
+		}
+	}
+	return list
 }
 
 // ListResultSlots returns the slots of Query that are read outside it.

@@ -37,7 +37,7 @@ func (p *pipeline) emitSharedScan(choice *joinChoice) {
 	scan := choice.node.Shared
 	source := p.sharedQueries[scan.Source]
 	if source == nil {
-		source = &plan.SharedQuery{Name: scan.Source.Name, Inputs: p.slots.ListColumns(scan.Source.Inputs), Outputs: scan.Source.Outputs}
+		source = &plan.SharedQuery{Name: scan.Source.Name, Inputs: p.slots.ListColumns(scan.Source.Inputs), Outputs: scan.Source.Outputs, Execution: scan.Source.Execution}
 		p.sharedQueries[scan.Source] = source
 		inner := p.newRootPipeline()
 		inner.isRepeated = choice.child.graph.usage.isRepeated
