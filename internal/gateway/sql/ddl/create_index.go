@@ -128,6 +128,9 @@ func checkIndexTypes(table *catalog.Table, indexes ...*catalog.Index) error {
 
 // addIndex adds index to a table that may have rows.
 func (s *statement) addIndex(table *catalog.Table, index *catalog.Index, defaultName string, options []*pg.Node) error {
+	if err := s.getRoles().CheckSchemaCreate(table.GetProperties()); err != nil {
+		return err
+	}
 	if s.isOnlyStatement {
 		splitKeys, err := s.defineIndex(table, index, defaultName, options)
 		if err != nil {

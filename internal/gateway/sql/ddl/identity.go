@@ -63,6 +63,9 @@ func (s *statement) alterIdentity(table *catalog.Table, command *pg.AlterTableCm
 	case isAdded && (!column.NotNull || !column.Default.IsZero() || column.Identity != catalog.IdentityNone):
 		return newStateError("must be NOT NULL, without a default or an identity, before identity can be added")
 	case isAdded:
+		if err := s.getRoles().CheckSchemaCreate(table.GetProperties()); err != nil {
+			return err
+		}
 		return s.addIdentity(column, convertIdentity(command.Def.GetConstraint().GeneratedWhen), command.Def.GetConstraint().Options)
 	case command.Subtype == pg.AlterTableType_AT_SetIdentity && column.Identity != catalog.IdentityNone && column.NotNull:
 		return s.changeIdentity(column, command.Def.GetList().Items)

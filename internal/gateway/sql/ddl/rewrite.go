@@ -70,6 +70,9 @@ func (s *statement) addPrimaryKeyToRows(table *catalog.Table, key tableConstrain
 	if table.GetPrimaryIndex().IsConstraint {
 		return newMultiplePrimaryKeysError(table)
 	}
+	if err := s.getRoles().CheckSchemaCreate(table.GetProperties()); err != nil {
+		return err
+	}
 	current, next := s.beginKeyChange(table)
 	if err := s.addPrimaryKey(next, []tableConstraint{key}, nil); err != nil {
 		return err

@@ -55,11 +55,12 @@ func (s *statement) lockIdentity(table *catalog.Table, columnName string) error 
 func (s *statement) lockRestartedSequences(tables []*catalog.Table) error {
 	var tableIDs, sequenceIDs []uint32
 	for _, table := range tables {
-		if err := s.host.GetPrincipal().CheckOwner(table); err != nil {
+		sequences := append(s.schema.ListOwnedSequences(table), table.ListSequenceObjects()...)
+		if err := s.host.GetPrincipal().CheckOwner(table); len(sequences) > 0 && err != nil {
 			return err
 		}
 		tableIDs = append(tableIDs, table.ID)
-		for _, restarted := range append(s.schema.ListOwnedSequences(table), table.ListSequenceObjects()...) {
+		for _, restarted := range sequences {
 			sequenceIDs = append(sequenceIDs, restarted.ID)
 		}
 	}

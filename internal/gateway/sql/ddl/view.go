@@ -58,7 +58,7 @@ func (s *statement) replaceView(name *pg.RangeVar, view *catalog.View, dependenc
 	// As in PostgreSQL, CREATE on the schema suffices.
 	entry, err := s.findEntry(catalog.KindView, wrapName(name, nil))
 	if err == nil {
-		err = s.host.GetPrincipal().CheckOwner(entry)
+		err = cmp.Or(s.getRoles().CheckSchemaCreate(entry.GetProperties()), s.host.GetPrincipal().CheckOwner(entry))
 	}
 	if err != nil {
 		return err

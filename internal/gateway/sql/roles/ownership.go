@@ -19,7 +19,12 @@ func (s Statement) AssignOwnership(kind catalog.Kind, properties *catalog.Proper
 		return s.checkDatabaseCreate(s.host.GetPrincipal())
 	}
 	s.ApplyDefaultGrants(kind, properties)
-	return principal.CheckAny(s.host.GetCatalog().FindObject(catalog.KindSchema, properties.GetSchemaName()), catalog.Create)
+	return s.CheckSchemaCreate(properties)
+}
+
+// CheckSchemaCreate requires the privilege CREATE on the schema of an entry with properties.
+func (s Statement) CheckSchemaCreate(properties *catalog.Properties) error {
+	return s.host.GetPrincipal().CheckAny(s.host.GetCatalog().FindObject(catalog.KindSchema, properties.GetSchemaName()), catalog.Create)
 }
 
 // ApplyDefaultGrants adds the default privileges of the owner of a new entry, which is in a schema.
