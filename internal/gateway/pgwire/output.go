@@ -188,10 +188,15 @@ func newErrorResponse(severity string, err *sqlerror.Error) *pgproto3.ErrorRespo
 	sanitize := func(text string) string {
 		return strings.ToValidUTF8(strings.ReplaceAll(text, "\x00", `\0`), "\uFFFD")
 	}
-	return &pgproto3.ErrorResponse{
+	response := &pgproto3.ErrorResponse{
 		Severity: severity, SeverityUnlocalized: severity, Code: err.Code,
 		Message: sanitize(err.Message), Detail: sanitize(err.Detail), Hint: sanitize(err.Hint), Where: sanitize(err.Where),
 		Position:  int32(err.Position),
 		TableName: err.TableName, ColumnName: err.ColumnName, ConstraintName: err.ConstraintName, Routine: err.Routine,
 	}
+	if err.Message == "" {
+		// The field is mandatory, but pgproto3 omits an empty Message.
+		response.UnknownFields = map[byte]string{'M': ""}
+	}
+	return response
 }
