@@ -123,6 +123,8 @@ func (r registry) addDateTimeFunctions() {
 		r.addStable("date_trunc", t, newTruncation(t, false), text, t)
 		r.add("date_bin", t, findBinStart, types.Interval, t, t)
 		r.addStable("timezone", timestampTypes[1-index], newZoneConversion(t, timestampTypes[1-index]), text, t)
+		r.add("timezone", timestampTypes[1-index], nil, types.Interval, t)
+		r.add("timezone", timestampTypes[1-index], nil, t)
 		r.addStable("age", types.Interval, newAge(t), t, t)
 		r.addStable("age", types.Interval, newAge(t), t)
 	}

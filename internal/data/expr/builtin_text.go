@@ -91,6 +91,7 @@ func (r registry) addTextFunctions() {
 	r.add("replace", text, replaceSubstrings, text, text, text)
 	r.add("repeat", text, repeatText, text, integer)
 	r.add("split_part", text, getPart, text, text, integer)
+	r.add("string_to_array", text.Array(), nil, text, text, text)
 	r.addFunction("string_to_array", function{result: text.Array(), evaluate: splitToArray, parameters: []types.Type{text, text}, acceptsNull: true})
 	r.add("chr", text, encodeCodePoint, integer)
 	r.add("like_escape", text, convertLikeEscape, text, text)

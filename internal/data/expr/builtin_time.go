@@ -31,6 +31,8 @@ func (r registry) addTimeFunctions() {
 	r.add("make_time", clock, makeTime, integer, integer, types.Float8)
 	// These give a time with time zone.
 	r.add("timezone", clock, nil, types.Text, clock)
+	r.add("timezone", clock, nil, types.Interval, clock)
+	r.add("timezone", clock, nil, clock)
 	r.add("current_time", clock, nil)
 }
 

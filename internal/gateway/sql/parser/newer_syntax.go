@@ -7,12 +7,12 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
-// findNewerClause names the constraint clause of PostgreSQL 18 at the offset of a syntax error, or returns "".
+// findNewerClause names the clause of PostgreSQL 18 at the offset of a syntax error, or returns "".
 // The grammar is that of PostgreSQL 17.
 func findNewerClause(text string, offset int) string {
 	word := text[offset:]
 	word = strings.ToUpper(word[:min(len(word), len("ENFORCED"))])
-	if word != "ENFORCED" && !strings.HasPrefix(word, "NOT") {
+	if word != "ENFORCED" && !strings.HasPrefix(word, "NOT") && !strings.HasPrefix(word, "WITH") {
 		return ""
 	}
 	scanned, _ := pg.Scan(text) // A malformed token leaves no tokens, and the syntax error stands.
@@ -28,6 +28,9 @@ func findNewerClause(text string, offset int) string {
 		default:
 			before = append(before, token.Token)
 		}
+	}
+	if len(before) > 0 && before[len(before)-1] == pg.Token_RETURNING && len(after) > 1 && after[0].Token == pg.Token_WITH && after[1].Token == pg.Token_ASCII_40 {
+		return "RETURNING WITH"
 	}
 	if len(before) < 3 || len(after) == 0 || !slices.Contains(before, pg.Token_TABLE) {
 		return ""

@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"strings"
+
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -53,7 +55,7 @@ func (b *binder) lookupType(name *pg.TypeName, modifiers []int32) (types.Type, e
 		return enum, b.requireSchemaUsage(b.catalog.GetObject(catalog.GetTypeID(enum)))
 	case enum != types.Unknown:
 		return enum, nil
-	case mayBeBuiltIn && catalog.IsUnsupportedType(typeName):
+	case mayBeBuiltIn && (catalog.IsUnsupportedType(typeName) || isBuiltInArrayName(typeName)):
 		return enum, sqlerror.NewUnsupported(`type "` + typeName + `"`)
 	}
 	err := catalog.KindType.NewUndefinedError(typeName)
@@ -63,6 +65,13 @@ func (b *binder) lookupType(name *pg.TypeName, modifiers []int32) (types.Type, e
 		err = sqlerror.NewUnsupported(`the row type "` + typeName + `"`)
 	}
 	return types.Unknown, err
+}
+
+// isBuiltInArrayName reports whether typeName is the catalog name of an array, such as _int4.
+func isBuiltInArrayName(typeName string) bool {
+	element, hasPrefix := strings.CutPrefix(typeName, "_")
+	_, err := types.LookupName(element, nil)
+	return hasPrefix && (err == nil || catalog.IsUnsupportedType(element))
 }
 
 func (b *binder) isRowType(name *pg.TypeName) bool {

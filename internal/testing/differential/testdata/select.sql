@@ -154,3 +154,7 @@ SELECT id FROM people WHERE city < repeat('m', 40000) ORDER BY city DESC, id
 SELECT id FROM people WHERE city > repeat('A', 40000) ORDER BY city, id
 SELECT id FROM people WHERE city = repeat('m', 40000)
 DROP TABLE people, visits
+SELECT '{1}'::_int4; -- unsupported
+SELECT '{1}'::_missing;
+SELECT string_to_array('a,,b', ',', ''); -- unsupported
+UPDATE missing SET id = 1 RETURNING WITH (OLD AS o) o.id; -- unsupported

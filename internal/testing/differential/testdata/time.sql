@@ -24,4 +24,6 @@ SELECT opens::timetz FROM openings; -- unsupported
 SELECT opens < interval '1 h' FROM openings; -- unsupported
 SELECT to_char(opens, 'HH24') FROM openings; -- unsupported
 SELECT count(*) OVER (ORDER BY opens RANGE '1 hour' PRECEDING) FROM openings; -- unsupported
+SELECT timestamp '2024-01-01' AT TIME ZONE INTERVAL '2 hours'; -- unsupported
+SELECT now() AT LOCAL; -- unsupported
 DROP TABLE openings CASCADE;
