@@ -47,6 +47,14 @@ SELECT (SELECT max(n) FROM rp_items LEFT JOIN nextval('rp_calls') n ON n >= i) F
 SELECT ARRAY(SELECT m FROM rp_items LEFT JOIN (SELECT (SELECT nextval('rp_other_calls')) * 100 + nextval('rp_calls') m) a ON m >= i WHERE kind = i) FROM generate_series(1, 3) i ORDER BY i;
 SELECT nextval('rp_calls'), nextval('rp_other_calls');
 
+-- A volatile term of ON is evaluated for each pair of rows, even if ON reads no preserved column.
+SELECT count(b.id) FROM rp_items a LEFT JOIN rp_items b ON b.id = 1 AND nextval('rp_calls') % 2 = 0;
+SELECT count(x) FROM (VALUES (1)) b (x) RIGHT JOIN rp_items a ON nextval('rp_calls') % 2 = 0;
+SELECT count(*) FROM rp_items a LEFT JOIN rp_items b ON b.id = 1 AND nextval('rp_calls') % 2 = 0 WHERE b.id IS NULL;
+SELECT count(*) FROM rp_items a LEFT JOIN rp_items b ON b.id = 1 AND nextval('rp_calls') % (SELECT 2) = 0 WHERE b.kind > 0;
+SELECT count(n) FROM rp_items a CROSS JOIN generate_series(1, 2) LEFT JOIN (SELECT count(*) n FROM rp_items) b ON nextval('rp_calls') % 3 = 0;
+SELECT nextval('rp_calls');
+
 -- A shared query runs again for equal outer values.
 SELECT (WITH a AS (SELECT n, kind FROM rp_call) SELECT max(a.n) FROM a JOIN a b USING (n)) FROM rp_items ORDER BY id;
 SELECT (WITH RECURSIVE r (n, depth) AS (SELECT nextval('rp_calls'), 1 UNION ALL SELECT nextval('rp_calls'), depth + 1 FROM r WHERE depth < kind) SELECT sum(n) FROM r) FROM rp_items ORDER BY id;

@@ -109,18 +109,49 @@ func readsVolatileSlot(parent, child *logical.Query) bool {
 // postponeVolatileReaders makes each node that reads a volatile slot follow all nodes that do not, since the slot
 // is computed for the rows of those.
 func (g *joinGraph) postponeVolatileReaders() {
-	var readers relationSet
-	for previous := afterJoins; previous != readers; {
-		previous = readers
-		for _, node := range g.nodes {
-			if node.required&(afterJoins|readers) != 0 {
-				readers |= node.bit
-			}
-		}
-	}
+	readers := g.addDependentNodes(afterJoins)
 	for _, node := range g.nodes {
 		if node.required&afterJoins != 0 {
 			node.required, node.readsVolatileSlot = node.required&^afterJoins|g.all&^readers, true
 		}
 	}
+}
+
+// hasVolatileJoinCondition reports whether the ON clause of a left join has a volatile term that does not read the nullable
+// side. As in PostgreSQL, such a term belongs to each pair of rows.
+func hasVolatileJoinCondition(relation *logical.Relation) bool {
+	return relation.Join == plan.Left && slices.ContainsFunc(relation.Query.Conditions, func(condition expr.Expr) bool {
+		return expr.IsVolatile(condition) && !slices.ContainsFunc(relation.Query.Relations, func(inner *logical.Relation) bool {
+			_, outputs := inner.GetSlots()
+			return !isExpressionSubquery(inner) && logical.GetInputSlots(condition).Intersects(outputs)
+		})
+	})
+}
+
+// postponeVolatileJoins makes a node with hasVolatileJoinCondition follow the joins that are written before it.
+func (g *joinGraph) postponeVolatileJoins() {
+	for i, node := range g.nodes {
+		if !hasVolatileJoinCondition(node.Relation) {
+			continue
+		}
+		later := g.addDependentNodes(node.bit)
+		for _, earlier := range g.nodes[:i] {
+			if earlier.Join == plan.Inner || earlier.Join == plan.Left {
+				node.required |= earlier.bit &^ later
+			}
+		}
+	}
+}
+
+// addDependentNodes returns nodes with the nodes that require one of them, directly or not.
+func (g *joinGraph) addDependentNodes(nodes relationSet) relationSet {
+	for previous := relationSet(0); previous != nodes; {
+		previous = nodes
+		for _, node := range g.nodes {
+			if node.required&nodes != 0 {
+				nodes |= node.bit
+			}
+		}
+	}
+	return nodes
 }

@@ -142,6 +142,7 @@ func (g *joinGraph) resolveDependencies() {
 	g.postponeVolatileReaders()
 	g.requireEndlessNodeFirst()
 	g.orderRepeatedNodes()
+	g.postponeVolatileJoins()
 }
 
 // getSlotDependencies returns afterJoins for a slot that belongs neither to the query nor to an enclosing one, such
