@@ -29,9 +29,14 @@ func (b *binder) bindAggregate(s *scope, node *pg.FuncCall, name string) (expr.E
 		// The keys of ORDER BY are compared with the arguments.
 		inner.keepsLiterals = true
 		b.beginRecordingQualifiers()
+	} else if len(node.AggOrder) > 0 && containsNode(isVolatileCall, node.Args...) {
+		b.beginRecordingQualifiers()
 	}
 	argumentScope, bindFilter := b.guardByCondition(inner.withClause(aggregateClause), node.AggFilter, "FILTER")
 	arguments, err := b.bindArguments(argumentScope, name, node.Args)
+	if err == nil {
+		err = b.shareComparedArguments(argumentScope, node, arguments)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -97,6 +102,16 @@ func (b *binder) bindOrderedSetAggregate(s *scope, node *pg.FuncCall, name strin
 	return expr.NewOrderedSetCall(name, distribution, arguments, isDescending)
 }
 
+// shareComparedArguments gives a slot to each volatile argument that DISTINCT or ORDER BY reads again.
+func (b *binder) shareComparedArguments(s *scope, node *pg.FuncCall, arguments []expr.Expr) (err error) {
+	for i := 0; i < len(arguments) && len(arguments) == len(node.Args) && err == nil; i++ {
+		if node.AggDistinct || slices.ContainsFunc(node.AggOrder, func(key *pg.Node) bool { return areEqualWithoutQualifiers(node.Args[i], key.GetSortBy().Node) }) {
+			err = b.shareVolatileValue(s, &arguments[i])
+		}
+	}
+	return err
+}
+
 // bindAggregateOrder applies ORDER BY, and the order that DISTINCT implies, where it shows in the result.
 func (b *binder) bindAggregateOrder(s *scope, node *pg.FuncCall, arguments []expr.Expr, call *plan.AggregateCall) error {
 	// The collation of a key is not that of the result.
@@ -127,13 +142,14 @@ func (b *binder) bindAggregateOrder(s *scope, node *pg.FuncCall, arguments []exp
 	return err
 }
 
-// bindAggregateKey binds a key of ORDER BY. With DISTINCT, one that repeats an argument with a subquery is that argument.
+// bindAggregateKey binds a key of ORDER BY. One that repeats an argument with a volatile call, or under DISTINCT with a subquery, is that argument.
 func (b *binder) bindAggregateKey(s *scope, node *pg.FuncCall, arguments []expr.Expr, key *pg.Node) (expr.Expr, error) {
 	index := slices.IndexFunc(node.Args, func(argument *pg.Node) bool { return b.qualifiers.areEqual(argument, key) })
 	if index < 0 {
 		index = slices.IndexFunc(node.Args, func(argument *pg.Node) bool { return areEqualWithoutQualifiers(argument, key) })
 	}
-	if !node.AggDistinct || index < 0 || len(arguments) != len(node.Args) || !containsNode(func(part *pg.Node) bool { return part.GetSubLink() != nil }, key) {
+	isBoundOnce := func(part *pg.Node) bool { return isVolatileCall(part) || node.AggDistinct && part.GetSubLink() != nil }
+	if index < 0 || len(arguments) != len(node.Args) || !containsNode(isBoundOnce, key) {
 		return b.bindExpression(s, key)
 	}
 	value, err := b.bindUnlessRepeated(s, key, node.Args[index])

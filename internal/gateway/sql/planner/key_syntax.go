@@ -92,11 +92,16 @@ func isMergeable(key *pg.Node) bool {
 }
 
 func isSubqueryOrVolatile(node *pg.Node) bool {
-	if call := node.GetFuncCall(); call != nil {
-		name := getLastString(call.Funcname)
-		return expr.IsVolatileFunction(name) || isSequenceFunction(name, len(call.Args))
+	return node.GetSubLink() != nil || isVolatileCall(node)
+}
+
+func isVolatileCall(node *pg.Node) bool {
+	call := node.GetFuncCall()
+	if call == nil {
+		return false
 	}
-	return node.GetSubLink() != nil
+	name := getLastString(call.Funcname)
+	return expr.IsVolatileFunction(name) || isSequenceFunction(name, len(call.Args))
 }
 
 func containsNode(matches func(*pg.Node) bool, roots ...*pg.Node) (isFound bool) {

@@ -41,6 +41,8 @@ type level struct {
 	windowDefinitions []*pg.Node
 	windowCalls       []*windowCall
 	windowSlots       logical.SlotSet
+	// volatileWindowKeys has the results of bindWindowKey.
+	volatileWindowKeys []volatileKey
 	// frameOffsets has the values of the volatile offsets of window frames.
 	frameOffsets map[*pg.Node]expr.Expr
 	// groupingSets has the keys of each set, if there is a ROLLUP, a CUBE or GROUPING SETS.

@@ -91,7 +91,7 @@ func (b *binder) bindWindow(s *scope, node *pg.WindowDef, call *windowCall) erro
 	// The keys do not affect the collation of the result.
 	defer func(previous collation) { b.operandCollation = previous }(b.operandCollation)
 	bindKey := func(node *pg.Node) (expr.Expr, error) {
-		value, err := b.bindExpression(s, node)
+		value, err := b.bindWindowKey(s, node)
 		if err == nil {
 			err = value.Type().CheckKeyType()
 		}
@@ -119,6 +119,39 @@ func (b *binder) bindWindow(s *scope, node *pg.WindowDef, call *windowCall) erro
 		call.order = append(call.order, key)
 	}
 	return b.bindFrame(s, definition, call)
+}
+
+// volatileKey is a key of a window that has a volatile call.
+type volatileKey struct {
+	node  *pg.Node
+	value expr.Expr
+}
+
+// bindWindowKey binds a key of PARTITION BY or ORDER BY. All uses of a volatile one read one slot.
+func (b *binder) bindWindowKey(s *scope, node *pg.Node) (expr.Expr, error) {
+	if !containsNode(isVolatileCall, node) {
+		return b.bindExpression(s, node)
+	}
+	b.beginRecordingQualifiers()
+	earlier := volatileKey{}
+	for _, key := range s.volatileWindowKeys {
+		if b.qualifiers.areEqual(key.node, node) || earlier.node == nil && areEqualWithoutQualifiers(key.node, node) {
+			earlier = key
+		}
+	}
+	var value expr.Expr
+	var err error
+	if earlier.node == nil {
+		value, err = b.bindExpression(s, node)
+	} else if value, err = b.bindUnlessRepeated(s, node, earlier.node); value == nil && err == nil {
+		return earlier.value, nil
+	}
+	// A slot would hide a nested window call from bindWindowCall.
+	if err == nil && !s.readsWindow(value) {
+		err = b.shareVolatileValue(s, &value)
+	}
+	s.volatileWindowKeys = append(s.volatileWindowKeys, volatileKey{node, value})
+	return value, err
 }
 
 // resolveWindow returns node with the clauses that it inherits. name is set for OVER name, which inherits the frame too.

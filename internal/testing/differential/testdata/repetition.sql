@@ -55,6 +55,18 @@ SELECT count(*) FROM rp_items a LEFT JOIN rp_items b ON b.id = 1 AND nextval('rp
 SELECT count(n) FROM rp_items a CROSS JOIN generate_series(1, 2) LEFT JOIN (SELECT count(*) n FROM rp_items) b ON nextval('rp_calls') % 3 = 0;
 SELECT nextval('rp_calls');
 
+-- A volatile argument of an aggregate, or key of a window, has one value for each row.
+SELECT setval('rp_calls', 1, false);
+SELECT array_agg(DISTINCT nextval('rp_calls') % 4) FROM rp_items;
+SELECT sum(DISTINCT nextval('rp_calls') % 4) FILTER (WHERE id > 2) FROM rp_items;
+SELECT string_agg(DISTINCT (nextval('rp_calls') % 4)::text, ',' ORDER BY (nextval('rp_calls') % 4)::text DESC) FROM rp_items;
+SELECT jsonb_agg(nextval('rp_calls') % 5 ORDER BY nextval('rp_calls') % 5) FROM rp_items;
+SELECT row_number() OVER w, count(*) OVER w FROM rp_items WINDOW w AS (PARTITION BY nextval('rp_calls') % 4);
+SELECT percent_rank() OVER (ORDER BY nextval('rp_calls') % 4), cume_dist() OVER (ORDER BY nextval('rp_calls') % 4) FROM rp_items;
+SELECT count(*) OVER (ORDER BY nextval('rp_calls') RANGE BETWEEN 1 PRECEDING AND 1 FOLLOWING) FROM rp_items;
+SELECT rank() OVER (ORDER BY rank() OVER () + random()) FROM rp_items;
+SELECT nextval('rp_calls');
+
 -- A shared query runs again for equal outer values.
 SELECT (WITH a AS (SELECT n, kind FROM rp_call) SELECT max(a.n) FROM a JOIN a b USING (n)) FROM rp_items ORDER BY id;
 SELECT (WITH RECURSIVE r (n, depth) AS (SELECT nextval('rp_calls'), 1 UNION ALL SELECT nextval('rp_calls'), depth + 1 FROM r WHERE depth < kind) SELECT sum(n) FROM r) FROM rp_items ORDER BY id;
