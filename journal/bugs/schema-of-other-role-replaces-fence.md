@@ -8,4 +8,4 @@
 - **Rejected:** The same check in the triggers, where `ALTER SCHEMA ... OWNER` would then admit writes without an error. Inactive triggers of a large fence thus refuse writes again
   if a role creates a schema of that name, until it is dropped.
 - **Test:** `TestCutoverRefusesFenceOfOtherRole` and `TestFailbackUsesNoSchemaOfOtherRole`, seen to fail without the fix.
-- **Cost:** A superuser can no longer repeat the `cutover` or `start` of an ordinary role once that has created the fence. The error names the role to pass.
+- **Cost:** A superuser can repeat the `cutover` or `start` of an ordinary role [only if that owns the tables](superuser-cannot-repeat-cutover-of-table-owner.md). Otherwise the error names the role to pass.

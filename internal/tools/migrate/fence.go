@@ -92,8 +92,26 @@ func (s *session) dropDetachedTriggers(ctx context.Context) error {
 	return executeStatement(ctx, s.source, fmt.Sprintf("DO "+dropTriggersBlock, s.getFenceName()))
 }
 
+// isFenceOfTableOwnerQuery takes the names of tables, and that of the fence. It tells whether each table has its trigger, and belongs to the fence's owner.
+const isFenceOfTableOwnerQuery = `SELECT coalesce(bool_and(pg_has_role(nspowner, relowner, 'USAGE') AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = nspname)), false)
+	FROM unnest($1::text[]) name JOIN pg_class c ON c.oid = to_regclass(name), pg_namespace WHERE nspname = $2`
+
+// hasFence also accepts the fence of a less privileged role that owns the tables, and so could remove the triggers of any other.
 func (s *session) hasFence(ctx context.Context) (bool, error) {
-	return s.hasTrustedSchema(ctx, s.getFenceName())
+	exists, err := s.hasTrustedSchema(ctx, s.getFenceName())
+	if errors.Is(err, errUntrustedSchema) {
+		if isValid, queryError := queryValue[bool](ctx, s.source, isFenceOfTableOwnerQuery, s.listCreatedTableNames(), s.getFenceName()); isValid || queryError != nil {
+			return isValid, queryError
+		}
+	}
+	return exists, err
+}
+
+func (s *session) listCreatedTableNames() (names []string) {
+	for _, t := range s.listCreatedTables() {
+		names = append(names, t.Name)
+	}
+	return names
 }
 
 // checkFenceOwners precedes the cutover, which could not be undone when fenceSequences finds its schema taken.
@@ -113,11 +131,7 @@ func (s *session) createFence(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	var tableNames []string
-	for _, t := range s.listCreatedTables() {
-		tableNames = append(tableNames, t.Name)
-	}
-	statements, err := queryValues[string](ctx, s.source, fenceTriggersQuery, tableNames, s.getFenceName(), s.getFailbackName())
+	statements, err := queryValues[string](ctx, s.source, fenceTriggersQuery, s.listCreatedTableNames(), s.getFenceName(), s.getFailbackName())
 	if err != nil {
 		return err
 	}
@@ -200,9 +214,7 @@ func (s *session) createTargetFence(ctx context.Context, sequenceNames []string)
 // dropTargetFence runs in the caller's transaction.
 func (s *session) dropTargetFence(ctx context.Context) error {
 	names, err := s.listSharedTableNames(ctx)
-	for _, t := range s.listCreatedTables() {
-		names = append(names, t.Name)
-	}
+	names = append(names, s.listCreatedTableNames()...)
 	sequences, sequenceError := s.listSequences(ctx)
 	p := &prober{target: s.target, err: cmp.Or(err, sequenceError)}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {

@@ -28,6 +28,25 @@ func TestCutoverRefusesFenceOfOtherRole(t *testing.T) {
 	require.ErrorContains(t, Cutover(f.ctx, f.options, 0, ""), "belongs to role app")
 }
 
+func TestSuperuserRepeatsCutoverOfOrdinaryRole(t *testing.T) {
+	f := newFixture(t, "SELECT 1")
+	superuserOptions := f.options
+	client := f.useOrdinaryRole("CREATE TABLE items (id int PRIMARY KEY)")
+	f.startFollowing()
+	client.MustRun("CREATE SCHEMA " + f.getFenceName())
+	require.ErrorContains(t, Cutover(f.ctx, superuserOptions, 0, ""), "belongs to role migrator")
+	f.dropSourceFence()
+
+	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+	require.NoError(t, Cutover(f.ctx, superuserOptions, 0, ""))
+	require.NoError(t, Start(f.ctx, superuserOptions, true))
+	f.source.Expect("INSERT INTO items VALUES (7)", "ERROR 25006")
+
+	// A role that may only create triggers cannot remove those of a fence.
+	f.source.MustRun("ALTER TABLE items OWNER TO CURRENT_USER; GRANT TRIGGER ON items TO migrator")
+	require.ErrorContains(t, Cutover(f.ctx, superuserOptions, 0, ""), "belongs to role migrator")
+}
+
 func TestFenceNamesNoProcedureOfOtherRole(t *testing.T) {
 	f := newFixture(t, "CREATE TABLE items (id int PRIMARY KEY);"+createSchemaOwner)
 	f.startFollowing()

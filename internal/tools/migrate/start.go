@@ -35,6 +35,11 @@ func Start(ctx context.Context, options Options, skipsUnsupported bool) error {
 		if hasFollowed && s.state.phase == phaseReturned {
 			return nil
 		}
+		if s.objects == nil {
+			if err := s.loadMigration(ctx, ""); err != nil {
+				return err
+			}
+		}
 		return s.checkCutoverCurrent(ctx)
 	})
 }
