@@ -16,5 +16,5 @@
   Advancing Ordex's sequence in a repeated `cutover`, which would have to lock out the application's `nextval`.
 - **Test:** `TestRepeatedCutoverFencesLaterSequences`, `TestRepeatedCutoverFencesChangedSequences` and `TestValuesOfBothDatabasesAreReported`, seen to fail without the fix, and
   `TestSequenceChangesWithoutSharedValuesAllowFailback`. For the rest `source_accepts_nextval_of_later_sequence.py` in testing/knownbugs, an expected failure.
-- **Cost:** A repeated `cutover`, `verify` and `failback` list the sequences of both databases up to twice more. After a `setval` in the source, the last two can fail until `cutover` is repeated.
-  So they can after a `failback` that was killed between its `setval` of a later sequence and its commit.
+- **Cost:** A repeated `cutover`, `verify` and `failback` list the sequences of both databases up to twice more. After a `setval` in the source, `verify` can fail until `cutover` is repeated.
+  So can `failback`, [unless Ordex has reached that value](failback-refuses-harmless-setval.md). Both also fail after the source has filled a new column of a migrated table from a later sequence.

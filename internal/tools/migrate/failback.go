@@ -119,13 +119,17 @@ func (s *session) enableFailback(ctx context.Context, isRequired bool) error {
 	return err
 }
 
+func (s *session) hasFailbackSlot(ctx context.Context) (bool, error) {
+	return queryValue[bool](ctx, s.target, "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1)", s.getFailbackName())
+}
+
 // dropSubscription first detaches a missing slot, as a killed command can leave it. DROP SUBSCRIPTION would fail on that.
 func (s *session) dropSubscription(ctx context.Context) error {
 	if exists, err := s.hasFailback(ctx); !exists {
 		return err
 	}
 	name := s.getFailbackName()
-	hasSlot, err := queryValue[bool](ctx, s.target, "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1)", name)
+	hasSlot, err := s.hasFailbackSlot(ctx)
 	if err == nil && !hasSlot {
 		err = executeStatement(ctx, s.source, fmt.Sprintf("ALTER SUBSCRIPTION %[1]s DISABLE; ALTER SUBSCRIPTION %[1]s SET (slot_name = NONE)", name))
 	}
@@ -225,6 +229,12 @@ func Failback(ctx context.Context, options Options, quietPeriod time.Duration) e
 		}
 		for !isComplete {
 			err := s.finishFailback(ctx, quietPeriod)
+			if err != nil && s.state.phase == phaseReturned {
+				// The DROP SUBSCRIPTION of a killed failback drops the slot first, and may have failed or still be running.
+				if hasSlot, slotError := s.hasFailbackSlot(ctx); slotError == nil && !hasSlot {
+					err = nil
+				}
+			}
 			if isComplete = err == nil; !isComplete && !errors.Is(err, errStateChanged) {
 				return cmp.Or(err, s.reportDeletedRows(ctx))
 			}
@@ -247,7 +257,7 @@ func (s *session) finishFailback(ctx context.Context, quietPeriod time.Duration)
 		return err
 	}
 	observe := func() (activity, error) { return s.observeTarget(ctx, sequences.targetNames) }
-	if err := s.checkSequencesUnused(ctx); err != nil {
+	if _, err := s.checkSequencesUnused(ctx, true); err != nil {
 		return err
 	}
 	// A setval of an unfenced sequence would look like its use, so the values are written last.
@@ -269,8 +279,10 @@ func (s *session) finishFailback(ctx context.Context, quietPeriod time.Duration)
 			return fmt.Errorf("the source is no copy of Ordex: %s. 'ordex migrate verify' lists the differences. "+
 				"Correct them in the source, after SET ordex.allow_writes = on, and repeat the command. Ordex remains usable", difference)
 		}
-		if err := s.checkSequencesUnused(ctx); err != nil {
+		if warning, err := s.checkSequencesUnused(ctx, true); err != nil {
 			return err
+		} else if warning != "" {
+			s.reportProgress("Warning: %s", warning)
 		}
 		values, err := readSequences(ctx, s.target, sequences.targetNames)
 		if err != nil {

@@ -24,6 +24,21 @@ func (f *fixture) runInBoth(script string) {
 	f.target.MustRun(script)
 }
 
+func TestFailbackResumesAfterDropOfItsSlot(t *testing.T) {
+	f := newFixture(t, sequenceSchema)
+	f.cutOverWithFailback()
+	// An interrupted DROP SUBSCRIPTION keeps the subscription, but may have dropped its slot.
+	f.source.MustRun("ALTER SUBSCRIPTION " + f.source.MustRun("SELECT subname FROM pg_subscription") + " DISABLE")
+	f.source.WaitUntil("SELECT count(pid) FROM pg_stat_subscription", "0")
+	f.target.WaitUntil("SELECT count(*) FROM pg_replication_slots WHERE active", "0")
+	f.target.MustRun("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
+	require.ErrorContains(t, Failback(f.ctx, f.options, 0), "find a valid slot")
+
+	f.target.MustRun("UPDATE ordex_migration.state SET phase = '" + phaseReturned + "'")
+	require.NoError(t, Failback(f.ctx, f.options, 0))
+	f.source.Expect("INSERT INTO items DEFAULT VALUES RETURNING id, (SELECT count(*) FROM pg_subscription)", "2|0\nINSERT 0 1")
+}
+
 func TestFailbackFollowsSchemaChangesAndUnusualTables(t *testing.T) {
 	f := newFixture(t, smallSchema+`; CREATE TABLE old_carts (id serial PRIMARY KEY); CREATE UNLOGGED TABLE carts (id int PRIMARY KEY);
 		CREATE UNLOGGED TABLE sessions (id int PRIMARY KEY); INSERT INTO sessions VALUES (1);

@@ -19,14 +19,17 @@ const (
 	// ownedSequencesQuery takes the names of sequences, and gives the OID of each, or 0 unless the role owns it.
 	ownedSequencesQuery = `SELECT CASE WHEN pg_has_role(relowner, 'USAGE') THEN c.oid ELSE 0 END
 		FROM unnest($1::text[]) WITH ORDINALITY sequences (name, index) JOIN pg_class c ON c.oid = name::regclass ORDER BY index`
-	// columnValueTemplateQuery takes a sequence, a value, and tables to omit. For each column that uses the sequence, it gives a query whether that may have the value.
+	// columnValueTemplateQuery takes a sequence, a value, and tables. For each of their columns that uses the sequence, it gives a query whether that may have the value.
 	columnValueTemplateQuery = `SELECT format(CASE WHEN atttypid = ANY ('{int2, int4, int8}'::regtype[]) THEN 'SELECT EXISTS (SELECT FROM %s WHERE %I = %s)' ELSE 'SELECT true' END,
 			attrelid::regclass, attname, $2::bigint)
 		FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
-		WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND pg_has_role(relowner, 'USAGE') AND NOT row_security_active(c.oid)
-			AND NOT EXISTS (SELECT FROM unnest($3::text[]) name WHERE to_regclass(name) = c.oid) AND (attrelid, attnum) IN (
+		WHERE pg_has_role(relowner, 'USAGE') AND NOT row_security_active(c.oid)
+			AND EXISTS (SELECT FROM unnest($3::text[]) name WHERE to_regclass(name) = c.oid) AND (attrelid, attnum) IN (
 			SELECT refobjid, refobjsubid FROM pg_depend WHERE classid = 'pg_class'::regclass AND refclassid = classid AND objid = $1 AND deptype = 'i'
 			UNION SELECT adrelid, adnum FROM pg_depend JOIN pg_attrdef d ON d.oid = objid WHERE classid = 'pg_attrdef'::regclass AND refclassid = 'pg_class'::regclass AND refobjid = $1)`
+	// isValueReachedQuery takes the name of a sequence, and then that name and a value. It tells whether the next value of the sequence follows that one.
+	isValueReachedQuery = `SELECT CASE WHEN last_value = $2::bigint THEN is_called ELSE (last_value > $2::bigint) = (seqincrement > 0) END
+		FROM %s, pg_sequence WHERE seqrelid = $1::text::regclass`
 )
 
 // fencedOptions has the present options of a fenced sequence, and its row of originals.
@@ -97,10 +100,19 @@ func (s *session) listUnfencedSequences(ctx context.Context) (sequences []unfenc
 
 // sequenceUses describes the sequences that may have given values of the target in the source since the cutover.
 // The state after a nextval can equal that after a setval, so only some are certain.
-type sequenceUses struct{ certain, possible []string }
+type sequenceUses struct {
+	certain, possible []string
+	// isSourceAhead is set if the target has not reached the value of a possible one.
+	isSourceAhead bool
+}
 
 func (s *session) listSequenceUses(ctx context.Context) (uses sequenceUses, err error) {
 	sequences, hasFence, err := s.listUnfencedSequences(ctx)
+	if err != nil || len(sequences) == 0 {
+		return uses, err
+	}
+	// Any role can create a table in the source that uses a sequence, and a query of that table can run the role's functions.
+	tableNames, err := s.listSharedTableNames(ctx)
 	if err != nil {
 		return uses, err
 	}
@@ -113,7 +125,7 @@ func (s *session) listSequenceUses(ctx context.Context) (uses sequenceUses, err 
 		isCertain, err := queryValue[bool](ctx, s.source, "SELECT log_cnt > 0 FROM "+q.sourceName)
 		isInColumn := false
 		if err == nil {
-			isInColumn, err = s.isValueInColumn(ctx, q, isCertain)
+			isInColumn, err = s.isValueInColumn(ctx, q, tableNames, isCertain)
 		}
 		switch description := fmt.Sprintf("%s (up to %d)", q.sourceName, q.value.lastValue); {
 		case err != nil:
@@ -122,20 +134,24 @@ func (s *session) listSequenceUses(ctx context.Context) (uses sequenceUses, err 
 		case isCertain:
 			uses.certain = append(uses.certain, description)
 		default:
-			uses.possible = append(uses.possible, description)
+			isReached, err := queryValue[bool](ctx, s.target, fmt.Sprintf(isValueReachedQuery, q.targetName), q.targetName, q.value.lastValue)
+			if err != nil {
+				return uses, err
+			}
+			uses.possible, uses.isSourceAhead = append(uses.possible, description), uses.isSourceAhead || !isReached
 		}
 	}
 	return uses, nil
 }
 
-// isValueInColumn reports whether the value of q is in a row, which the comparison of the tables covers: after a setval to the
+// isValueInColumn reports whether the value of q is in a row of tableNames, which their comparison covers: after a setval to the
 // highest key, or an insert into a later table. The migrated tables refuse inserts, so no row of theirs explains a nextval.
-func (s *session) isValueInColumn(ctx context.Context, q unfencedSequence, isAfterNextval bool) (isFound bool, err error) {
-	var omittedNames []string
+func (s *session) isValueInColumn(ctx context.Context, q unfencedSequence, tableNames []string, isAfterNextval bool) (isFound bool, err error) {
 	if isAfterNextval {
-		omittedNames = s.listMemberNames()
+		migratedNames := s.listMemberNames()
+		tableNames = slices.DeleteFunc(slices.Clone(tableNames), func(name string) bool { return slices.Contains(migratedNames, name) })
 	}
-	queries, err := queryValues[string](ctx, s.source, columnValueTemplateQuery, q.oid, q.value.lastValue, omittedNames)
+	queries, err := queryValues[string](ctx, s.source, columnValueTemplateQuery, q.oid, q.value.lastValue, tableNames)
 	for index := 0; index < len(queries) && !isFound && err == nil; index++ {
 		isFound, err = queryValue[bool](ctx, s.source, queries[index])
 	}
@@ -154,21 +170,27 @@ func (u sequenceUses) describe() string {
 	if parts == nil {
 		return ""
 	}
-	return "since the cutover, the source " + strings.Join(parts, ", and ") + ". Ordex can give the same: look for duplicates, and advance its sequences past them"
+	description := "since the cutover, the source " + strings.Join(parts, ", and ") + ". Ordex can give the same: look for duplicates"
+	if u.certain != nil || u.isSourceAhead {
+		description += ", and advance its sequences past them"
+	}
+	return description
 }
 
-// checkSequencesUnused fails until a repeated cutover has fenced the sequences of listSequenceUses.
-func (s *session) checkSequencesUnused(ctx context.Context) error {
+// checkSequencesUnused fails until a repeated cutover has fenced the sequences of listSequenceUses. With acceptsReachedValues, it only
+// returns a warning if each may just have been set, to a value that the target has reached, so that a failback moves none backwards.
+func (s *session) checkSequencesUnused(ctx context.Context, acceptsReachedValues bool) (warning string, err error) {
 	if exists, err := s.hasSchema(ctx, s.getFenceName()); !exists || s.state.phase != phaseFinished {
-		return err
+		return "", err
 	}
 	uses, err := s.listSequenceUses(ctx)
 	if errors.Is(err, errUntrustedSchema) || hasCode(err, pgerrcode.InsufficientPrivilege) {
 		s.reportProgress("Only the role of the cutover can check the source's sequences: %s", getMessage(err))
-		return nil
+		return "", nil
 	}
-	if description := uses.describe(); err == nil && description != "" {
-		return errors.New(description + ". Then repeat 'ordex migrate cutover', which stops them in the source, and this command. Ordex remains usable")
+	description := uses.describe()
+	if err != nil || description == "" || acceptsReachedValues && uses.certain == nil && !uses.isSourceAhead {
+		return description, err
 	}
-	return err
+	return "", errors.New(description + ". Then repeat 'ordex migrate cutover', which stops them in the source, and this command. Ordex remains usable")
 }

@@ -30,8 +30,8 @@ func TestValuesOfBothDatabasesAreReported(t *testing.T) {
 			f.target.MustRun("INSERT INTO items (line) VALUES (1)")
 		}
 		if !use.isCertain {
-			// A checkpoint between the calls would have raised it.
-			f.source.MustRun("SELECT setval('" + use.name + "', last_value) FROM " + use.name)
+			// A checkpoint between the calls would have raised it. The failback would then give the last value again.
+			f.source.MustRun("SELECT setval('" + use.name + "', last_value + 1) FROM " + use.name)
 		}
 		message := "values of public." + use.name + " (up to"
 		results, err := Verify(f.ctx, f.options)
@@ -63,6 +63,39 @@ func TestSequenceChangesWithoutSharedValuesAllowFailback(t *testing.T) {
 	f.source.MustRun("SET LOCAL ordex.allow_writes = on; DELETE FROM items WHERE id = 99")
 	require.NoError(t, Failback(f.ctx, f.options, 0))
 	f.source.Expect("SELECT nextval('receipts'), nextval('invoices')", "2|100")
+}
+
+func TestFailbackAcceptsSetValuesThatTargetHasReached(t *testing.T) {
+	f := newFixture(t, sequenceSchema)
+	f.cutOverWithFailback()
+	// A failback that is killed before its commit leaves a later sequence in this state too.
+	f.runInBoth("CREATE SEQUENCE credits INCREMENT -1; SELECT setval('credits', -10), setval('invoices', 1000)")
+	_, err := Verify(f.ctx, f.options)
+	require.ErrorContains(t, err, "been set to values of")
+	for _, arguments := range []string{"-9", "-10, false"} {
+		f.target.MustRun("SELECT setval('credits', " + arguments + ")")
+		require.ErrorContains(t, Failback(f.ctx, f.options, 0), "public.credits (up to -10)")
+	}
+	f.target.MustRun("SELECT setval('credits', -11)")
+	isReported := false
+	require.NoError(t, Failback(f.ctx, withHook(f.options, "Warning: since the cutover", func() { isReported = true }), 0))
+	require.True(t, isReported)
+	f.source.Expect("SELECT nextval('credits'), nextval('invoices')", "-12|1001")
+}
+
+func TestSequenceCheckReadsNoTableOfOnlyTheSource(t *testing.T) {
+	f := newFixture(t, sequenceSchema+createSchemaOwner)
+	f.cutOverWithFailback()
+	f.runInBoth("CREATE SEQUENCE receipts")
+	// The planner calls the function in the predicate of the index as the role that reads the table.
+	f.source.MustRun(`GRANT USAGE ON receipts TO app; SET LOCAL ROLE app; CREATE SCHEMA app; CREATE TABLE app.callers (name text);
+		CREATE FUNCTION app.record_caller() RETURNS int LANGUAGE sql AS 'INSERT INTO app.callers VALUES (current_user) RETURNING 0';
+		CREATE FUNCTION app.get_bound() RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN app.record_caller(); END';
+		CREATE TABLE app.drafts (id int DEFAULT nextval('receipts')); CREATE INDEX ON app.drafts (id) WHERE id > app.get_bound();
+		INSERT INTO app.drafts DEFAULT VALUES`)
+	_, err := Verify(f.ctx, f.options)
+	f.source.Expect("SELECT DISTINCT name FROM app.callers", "app")
+	require.ErrorContains(t, err, "has given values of public.receipts")
 }
 
 func TestRepeatedCutoverFencesChangedSequences(t *testing.T) {

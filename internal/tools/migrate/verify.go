@@ -50,7 +50,8 @@ func Verify(ctx context.Context, options Options) (results []TableResult, err er
 		if results, err = s.compareAllTables(ctx, tables, resultsByName); err != nil {
 			return err
 		}
-		return s.checkSequencesUnused(ctx)
+		_, err = s.checkSequencesUnused(ctx, false)
+		return err
 	})
 	return results, err
 }
