@@ -23,6 +23,8 @@ const (
 	// An attempt that has flushed minCostlyKeyCount keys, and has lost to the same transaction as the previous one, counts costlyRestartWeight
 	// times. The two are probably in a deadlock that no restart ends, and each round takes seconds.
 	minCostlyKeyCount, costlyRestartWeight = 4096, 16
+	// A statement of fewer keys runs again at once only maxImmediateRestartCount times, and then first waits for the key that has blocked it.
+	maxImmediateRestartCount = 1
 	// maxReportedReleaseCount bounds LockWaitRequest.Released.
 	maxReportedReleaseCount = 256
 	// A wait is reported to meta after minReportDelay, and then at doubling intervals of up to maxReportDelay. A transaction without
@@ -284,7 +286,7 @@ func (t *Transaction) yieldToCycle(ctx context.Context) error {
 	if t.usesLockTables {
 		// At their old positions in a queue, two victims would pass its lock back and forth.
 		t.waiter.startTime = 0
-		if t.statement.flushedKeyCount < minCostlyKeyCount {
+		if t.statement.flushedKeyCount < minCostlyKeyCount && t.waiter.deadlockRestartCount < maxImmediateRestartCount {
 			return nil
 		}
 		return t.waitForKey(ctx, t.waiter.deadlocked)

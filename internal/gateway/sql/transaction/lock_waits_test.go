@@ -10,6 +10,31 @@ import (
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 )
 
+// The locks of earlier statements form a cycle, and two of its members also compete for row 1. A sequence counts the rows of their attempts.
+func TestDeadlockBehindAContendedRowTakesFewRestarts(t *testing.T) {
+	t.Parallel()
+	dsns := sqltest.StartCluster(t).DSNs
+	c := clientPair{observer: sqltest.Connect(t, dsns[0])}
+	c.observer.MustRun("CREATE SEQUENCE updates CACHE 1; CREATE TABLE stock (id int PRIMARY KEY, quantity int); INSERT INTO stock SELECT generate_series(1, 4), 0")
+	steps := []struct{ heldID, updatedIDs string }{{"4", "2"}, {"2", "1, 3"}, {"3", "1, 4"}}
+	clients, outcomes := make([]*sqltest.Client, len(steps)), make([]string, len(steps))
+	for i, step := range steps {
+		clients[i] = sqltest.Connect(t, dsns[0])
+		clients[i].MustRun("BEGIN; UPDATE stock SET quantity = 1 WHERE id = " + step.heldID)
+	}
+	var running sync.WaitGroup
+	for i, step := range steps {
+		c.waitForWaiters(i)
+		running.Go(func() {
+			outcomes[i] = clients[i].Run("UPDATE stock SET quantity = nextval('updates') WHERE id IN (" + step.updatedIDs + ")")
+			clients[i].MustRun("ROLLBACK")
+		})
+	}
+	running.Wait()
+	assert.Contains(t, outcomes, "ERROR 40P01")
+	c.observer.Expect("SELECT nextval('updates') < 64", "t")
+}
+
 func TestLockWaits(t *testing.T) {
 	t.Parallel()
 	runPairTests(t, map[string]func(clientPair){
