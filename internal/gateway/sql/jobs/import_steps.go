@@ -17,6 +17,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/encoding"
 	"ordex.invalid/ordex.git/internal/gateway/bulk"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
@@ -128,6 +129,10 @@ func (i *Import) buildAndPublish(ctx context.Context, host ImportHost) error {
 		// This comes last, because the commit is refused if a sequence that it advances has been used since.
 		return i.buildPublication(ctx, schema, current, seal.Parts)
 	})
+	if errors.Is(err, route.ErrAdvisoryLocksLost) {
+		// As for any lost table lock. The client then restarts the import.
+		return sqlerror.New(pgerrcode.SerializationFailure, "the import has lost the lock of its table").WithDetail("Meta had lost contact with the gateway.")
+	}
 	if sqlerror.HasCode(err, pgerrcode.ObjectNotInPrerequisiteState) {
 		return i.job.Fail(ctx, err)
 	}

@@ -1,6 +1,7 @@
 package jobs_test
 
 import (
+	"context"
 	"testing"
 
 	"github.com/jackc/pgerrcode"
@@ -9,6 +10,7 @@ import (
 	"ordex.invalid/ordex.git/internal/api/bulkpb"
 	"ordex.invalid/ordex.git/internal/gateway/exec"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
 	"ordex.invalid/ordex.git/internal/gateway/sql/jobs"
 	"ordex.invalid/ordex.git/internal/testing/importtest"
@@ -86,4 +88,35 @@ func TestImportWaitsForTableLock(t *testing.T) {
 		require.NoError(t, <-result)
 		client.Expect("TABLE numbers; DROP TABLE numbers", "1\nDROP TABLE")
 	}
+}
+
+// removedOwnerHost locks a table under an advisory owner that meta does not have.
+type removedOwnerHost struct{ jobs.ImportHost }
+
+func (removedOwnerHost) LockImportedTable(ctx context.Context, _ uint32) (context.Context, error) {
+	return route.WithAdvisoryOwner(ctx, 1<<60), nil
+}
+
+func TestImportRestartsAfterTheLossOfItsTableLock(t *testing.T) {
+	t.Parallel()
+	c := kvtest.StartCluster(t, 3)
+	holder := sqltest.Connect(t, c.DSNs[0])
+	holder.MustRun("CREATE TABLE numbers (id int)")
+	// This lock keeps the job in its last step.
+	holder.MustRun("BEGIN; LOCK TABLE numbers IN SHARE MODE")
+	result := make(chan error, 1)
+	go func() { result <- importtest.Import(t, c, "numbers", "1\n") }()
+	holder.WaitUntil("SELECT count(*) FROM pg_locks WHERE NOT granted", "1")
+
+	client, pool := kvtest.OpenClient(t, c, nil, kv.Config{}), exec.NewMemoryPool(64<<20)
+	manager := jobs.NewManager(client, pool, ddl.NewManager(client, pool))
+	listed, err := manager.ListJobs(t.Context())
+	require.NoError(t, err)
+	job, err := manager.OpenImport(t.Context(), listed[0].Id)
+	require.NoError(t, err)
+	kvtest.RequireCode(t, pgerrcode.SerializationFailure, job.Advance(t.Context(), removedOwnerHost{}))
+
+	holder.MustRun("COMMIT")
+	require.NoError(t, <-result)
+	holder.Expect("TABLE numbers", "1")
 }
