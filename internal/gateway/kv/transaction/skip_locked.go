@@ -128,8 +128,18 @@ func (t *Transaction) LockAvailable(ctx context.Context, keys [][]byte, mode sto
 			needsRestart = true
 		}
 	}
-	if slices.Sort(indexes); len(indexes) > 0 {
-		t.statement.claims.addCall(selectKeys(keys, indexes), t.statement.readTimestamp)
+	slices.Sort(indexes)
+	claimed := selectKeys(keys, indexes)
+	if needsRestart {
+		// The next attempt also keeps room for the keys of the previous one that this one has not reached.
+		for _, key := range t.waiter.earlierClaims.keys {
+			if _, isKnown := search.isLocked[string(key)]; !isKnown && t.statement.reservation.pendingKeys[string(key)] {
+				claimed = append(claimed, key)
+			}
+		}
+	}
+	if len(claimed) > 0 {
+		t.statement.claims.addCall(claimed, t.statement.readTimestamp)
 	}
 	if needsRestart {
 		return nil, t.Fail(ErrRestartStatement)

@@ -171,6 +171,26 @@ func TestClaimHoldsNoChangedJobThatItDoesNotReturn(t *testing.T) {
 	}
 }
 
+// The first attempt locks job 2. The second one restarts at a changed job, before it has reached that.
+func TestClaimKeepsItsJobsThroughTwoRestarts(t *testing.T) {
+	t.Parallel()
+	dsns := sqltest.StartCluster(t).DSNs
+	c := clientPair{sqltest.Connect(t, dsns[0]), sqltest.Connect(t, dsns[1]), sqltest.Connect(t, dsns[1]), t, dsns[1]}
+	c.first.MustRun(`CREATE SEQUENCE attempts CACHE 1; CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1), (2), (3);
+		SELECT pg_advisory_lock(number) FROM generate_series(1, 3) number`)
+	const claim = `WITH claimed AS MATERIALIZED (
+		SELECT id FROM jobs WHERE (SELECT pg_advisory_xact_lock(nextval('attempts'))::text) = '' ORDER BY id LIMIT 3 FOR UPDATE SKIP LOCKED) TABLE claimed`
+	c.expectAfterWait(c.second, claim, "-100\n-99\n2", func() {
+		for index, change := range []string{
+			"DELETE FROM jobs WHERE id IN (1, 3); INSERT INTO jobs SELECT generate_series(-100, -1)", "UPDATE jobs SET id = id WHERE id = -99", "SELECT",
+		} {
+			c.observer.WaitUntil("SELECT objid FROM pg_locks WHERE NOT granted", fmt.Sprint(index+1))
+			c.first.MustRun(change)
+			c.first.MustRun(fmt.Sprintf("SELECT pg_advisory_unlock(%d)", index+1))
+		}
+	})
+}
+
 // Each attempt waits for the advisory lock with its number, during which the only job changes. The fourth locks it all the same.
 func TestClaimReturnsAJobThatKeepsChanging(t *testing.T) {
 	t.Parallel()
