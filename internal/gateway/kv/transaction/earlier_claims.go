@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
+	"ordex.invalid/ordex.git/internal/base/version"
 )
 
 // claimReservation keeps room in the result of an attempt for the keys of the previous one, which others have skipped meanwhile.
@@ -24,7 +25,8 @@ type claimReservation struct {
 func (t *Transaction) LockWithinLimit(ctx context.Context, keys [][]byte, mode storepb.LockMode, maxCount, remainingCount int) ([]int, error) {
 	s, earlier := &t.statement, &t.waiter.earlierClaims
 	s.claims.hasUnknownLimit = s.claims.hasUnknownLimit || remainingCount == 0
-	s.claims.isLarge = s.claims.isLarge || max(maxCount, remainingCount) >= minLargeClaimCount
+	s.claims.locksChangedKeys = s.claims.locksChangedKeys || max(maxCount, remainingCount) >= minLargeClaimCount ||
+		t.client.Node.GetClusterVersion() < version.Correctness
 	if len(earlier.keys) == 0 || earlier.hasUnknownLimit || s.claims.hasUnknownLimit || !s.HasSingleClaim || !s.IsRestartable ||
 		t.waiter.hasMissedClaims || !t.usesLockTables {
 		return t.LockAvailable(ctx, keys, mode, maxCount)
@@ -37,7 +39,7 @@ func (t *Transaction) LockWithinLimit(ctx context.Context, keys [][]byte, mode s
 		}
 	}
 	// A small claim locks changed keys only after a short result, so a search for them to the end of the queue is short too.
-	if earlier.isLarge && r.countPendingKeys(keys)+r.countSpareKeys(remainingCount) < maxCount && !r.areVersionsChecked {
+	if earlier.locksChangedKeys && r.countPendingKeys(keys)+r.countSpareKeys(remainingCount) < maxCount && !r.areVersionsChecked {
 		if err := t.dropChangedClaims(ctx, mode); err != nil {
 			return nil, t.Fail(err)
 		}

@@ -55,8 +55,8 @@ type claimedKeys struct {
 	readTimestamp uint64
 	// hasUnknownLimit reports a call of LockWithinLimit without a remainingCount.
 	hasUnknownLimit bool
-	// isLarge reports one for minLargeClaimCount keys or more.
-	isLarge bool
+	// locksChangedKeys reports one for minLargeClaimCount keys or more, or one below cluster version 5, whose stores may not report a skipped change.
+	locksChangedKeys bool
 	// areReleased reports that a restart after errUnusedClaims has released keys.
 	areReleased bool
 	// digest is the sum of the hashes of the keys of all calls.
@@ -238,7 +238,7 @@ func (t *Transaction) chooseChangePolicy() changePolicy {
 		return lockChangedKeys
 	case isInstant || t.restartCount >= maxSkipRestartCount:
 		return skipChangedKeys
-	case s.claims.isLarge:
+	case s.claims.locksChangedKeys:
 		return lockChangedKeys
 	}
 	return restartAtChangedKey
