@@ -42,7 +42,7 @@ func (l *leader) listSlots(ctx context.Context, _ *metapb.Empty) (*metapb.SlotLi
 	if err := l.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}
-	return &metapb.SlotList{Slots: l.machine.ListSlots()}, nil
+	return &metapb.SlotList{Slots: l.machine.ListSlots(), RecoveryTimestamp: new(l.machine.GetRecovery().GetTimestamp())}, nil
 }
 
 // confirmPresent returns a time of this call, with the timestamp that was the latest then.

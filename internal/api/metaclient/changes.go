@@ -15,12 +15,17 @@ func (c *Client) EditSlot(ctx context.Context, action metapb.SlotAction, argumen
 
 // ListSlots returns the consumers of the change log.
 func (c *Client) ListSlots(ctx context.Context) ([]*metapb.Slot, error) {
-	if c.node.GetClusterVersion() < version.Sale {
-		return nil, nil
-	}
-	reply := &metapb.SlotList{}
-	err := c.callProto(ctx, metapb.MethodListSlots, backgroundProbeDelay, &metapb.Empty{}, reply)
+	reply, err := c.FetchSlotList(ctx)
 	return reply.Slots, err
+}
+
+// FetchSlotList calls metapb.MethodListSlots.
+func (c *Client) FetchSlotList(ctx context.Context) (*metapb.SlotList, error) {
+	reply := &metapb.SlotList{}
+	if c.node.GetClusterVersion() < version.Sale {
+		return reply, nil
+	}
+	return reply, c.callProto(ctx, metapb.MethodListSlots, backgroundProbeDelay, &metapb.Empty{}, reply)
 }
 
 // TruncateChangeLog calls metapb.MethodTruncateChangeLog.

@@ -412,10 +412,12 @@ func (x *EditSlotRequest) GetSlot() *Slot {
 }
 
 type SlotList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Slots         []*Slot                `protobuf:"bytes,1,rep,name=slots,proto3" json:"slots,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Slots []*Slot                `protobuf:"bytes,1,rep,name=slots,proto3" json:"slots,omitempty"`
+	// recovery_timestamp is that of the last recovery, which has invalidated all slots, or 0. Release 0.4 omits it.
+	RecoveryTimestamp *uint64 `protobuf:"varint,2,opt,name=recovery_timestamp,json=recoveryTimestamp,proto3,oneof" json:"recovery_timestamp,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SlotList) Reset() {
@@ -453,6 +455,13 @@ func (x *SlotList) GetSlots() []*Slot {
 		return x.Slots
 	}
 	return nil
+}
+
+func (x *SlotList) GetRecoveryTimestamp() uint64 {
+	if x != nil && x.RecoveryTimestamp != nil {
+		return *x.RecoveryTimestamp
+	}
+	return 0
 }
 
 // Publication makes indexes readable whose entries a job has attached as files. The change log lacks those entries, so
@@ -948,9 +957,11 @@ const file_internal_api_metapb_changes_proto_rawDesc = "" +
 	"is_reading\x18\f \x01(\bR\tisReading\"g\n" +
 	"\x0fEditSlotRequest\x12.\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x16.ordex.meta.SlotActionR\x06action\x12$\n" +
-	"\x04slot\x18\x02 \x01(\v2\x10.ordex.meta.SlotR\x04slot\"2\n" +
+	"\x04slot\x18\x02 \x01(\v2\x10.ordex.meta.SlotR\x04slot\"}\n" +
 	"\bSlotList\x12&\n" +
-	"\x05slots\x18\x01 \x03(\v2\x10.ordex.meta.SlotR\x05slots\"n\n" +
+	"\x05slots\x18\x01 \x03(\v2\x10.ordex.meta.SlotR\x05slots\x122\n" +
+	"\x12recovery_timestamp\x18\x02 \x01(\x04H\x00R\x11recoveryTimestamp\x88\x01\x01B\x15\n" +
+	"\x13_recovery_timestamp\"n\n" +
 	"\vPublication\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1b\n" +
 	"\tindex_ids\x18\x02 \x03(\rR\bindexIds\x12$\n" +
@@ -1084,6 +1095,7 @@ func file_internal_api_metapb_changes_proto_init() {
 	}
 	file_internal_api_metapb_history_proto_init()
 	file_internal_api_metapb_records_proto_init()
+	file_internal_api_metapb_changes_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

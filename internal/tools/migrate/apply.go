@@ -32,8 +32,15 @@ var errStopPositionReached = errors.New("the stop position is reached")
 
 // applyBatches owns the session's target and state.
 func (s *session) applyBatches(ctx context.Context, batches <-chan *batch, stopPosition pglogrepl.LSN, progress *streamProgress) error {
+	var checkTime time.Time
 	for b := range batches {
 		startTime, firstCommitTime, changeCount := time.Now(), b.firstCommitTime, 0
+		if startTime.Sub(checkTime) >= statusInterval {
+			checkTime = startTime
+			if _, err := s.checkTargetNotRecovered(ctx); err != nil {
+				return err
+			}
+		}
 		err := s.updateState(ctx, func(next *state) error {
 			for staged := (stagingTables{}); b != nil; b = <-batches {
 				if err := s.applyBatch(ctx, b, staged); err != nil {

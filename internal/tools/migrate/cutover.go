@@ -69,7 +69,7 @@ func (s *session) waitForWriters(ctx context.Context, connection *pgx.Conn, tabl
 // and ends the migration. Unless failbackDSN is empty, it subscribes the source to the target at that address.
 func Cutover(ctx context.Context, options Options, quietPeriod time.Duration, failbackDSN string) error {
 	mayHaveFence := false
-	var useError error
+	var useError, recoveryError error
 	err := options.runAttempts(ctx, maxAttemptCount, func(s *session) error {
 		if err := cmp.Or(s.loadMigration(ctx, ""), s.disableEventTriggers(ctx)); err != nil {
 			return err
@@ -109,7 +109,13 @@ func Cutover(ctx context.Context, options Options, quietPeriod time.Duration, fa
 		if err != nil {
 			return err
 		}
-		s.reportProgress("Ordex has all writes and sequences: the application can use it now")
+		// The remaining steps also follow a recovery, since they release the source's WAL.
+		switch _, recoveryError = s.checkTargetNotRecovered(ctx); {
+		case recoveryError == nil:
+			s.reportProgress("Ordex has all writes and sequences: the application can use it now")
+		case !errors.Is(recoveryError, errRecoveredAfterCutover):
+			return recoveryError
+		}
 		s.reportProgress("The source refuses writes until 'ordex migrate failback', or %s", dropStatement)
 		if isDetached, err := s.hasDropTriggersProcedure(ctx); err != nil {
 			return err
@@ -124,7 +130,7 @@ func Cutover(ctx context.Context, options Options, quietPeriod time.Duration, fa
 	if mayHaveFence {
 		return errors.Join(err, options.abortCutover(ctx))
 	}
-	return cmp.Or(err, useError)
+	return cmp.Or(err, errors.Join(recoveryError, useError))
 }
 
 // disableEventTriggers applies to the session of a superuser, and not to ENABLE ALWAYS. The writes of a trigger that logs
@@ -167,6 +173,10 @@ func (o Options) abortCutover(ctx context.Context) error {
 }
 
 func (s *session) finishMigration(ctx context.Context, quietPeriod time.Duration, failbackDSN string) error {
+	history, err := s.checkTargetNotRecovered(ctx)
+	if err != nil {
+		return err
+	}
 	if err := s.checkSchemaUnchanged(ctx); err != nil {
 		return s.explainByCutover(ctx, err)
 	}
@@ -205,7 +215,7 @@ func (s *session) finishMigration(ctx context.Context, quietPeriod time.Duration
 	if final, err := observe(); err != nil || !final.isEqual(latest) {
 		return cmp.Or(err, errStateChanged)
 	}
-	if err := s.checkSchemaAndRewrites(ctx); err != nil {
+	if err := s.checkSchemaAndRewrites(ctx, history); err != nil {
 		return s.explainByCutover(ctx, err)
 	}
 	if err := s.revokeLostAccess(ctx); err != nil {
@@ -215,6 +225,9 @@ func (s *session) finishMigration(ctx context.Context, quietPeriod time.Duration
 		// Another cutover may have finished, or have failed and dropped the fence.
 		if hasFence, err := s.hasFence(ctx); !hasFence || next.isAfterCutover() || next.changedPosition != latest.changedPosition {
 			return cmp.Or(err, errStateChanged)
+		}
+		if err := s.recordTargetHistory(ctx, history, next); err != nil {
+			return err
 		}
 		next.phase = phaseFinished
 		return s.createObjects(ctx, func(o *object) bool { return o.IsAtCutover })

@@ -19,6 +19,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/testing/clustertest"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
+	"ordex.invalid/ordex.git/internal/tools/cluster"
 )
 
 // fixture is a source and an empty target.
@@ -28,6 +29,7 @@ type fixture struct {
 	ctx            context.Context
 	options        Options
 	source, target *sqltest.Client
+	cluster        *cluster.Cluster
 }
 
 var sourceServerSettings = []string{"wal_level=logical", "fsync=off", "shared_buffers=32MB"}
@@ -38,11 +40,15 @@ func newFixture(t *testing.T, script string) *fixture {
 }
 
 func newFixtureWithSource(t *testing.T, sourceDSN, script string) *fixture {
-	targetDSN := sqltest.StartCluster(t).DSNs[0]
+	return newFixtureWithServers(t, sourceDSN, sqltest.StartCluster(t), script)
+}
+
+func newFixtureWithServers(t *testing.T, sourceDSN string, target *cluster.Cluster, script string) *fixture {
+	targetDSN := target.DSNs[0]
 	ctx, cancel := context.WithTimeout(t.Context(), 4*sqltest.Timeout)
 	t.Cleanup(cancel)
 	options := Options{SourceDSN: sourceDSN, TargetDSNs: []string{targetDSN}, ConnectionCount: 2, OnProgress: func(message string) { t.Log(message) }}
-	f := &fixture{t, ctx, options, sqltest.Connect(t, sourceDSN), sqltest.Connect(t, targetDSN)}
+	f := &fixture{t, ctx, options, sqltest.Connect(t, sourceDSN), sqltest.Connect(t, targetDSN), target}
 	f.source.MustRun(script)
 	return f
 }

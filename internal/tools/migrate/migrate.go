@@ -6,6 +6,7 @@
 //   - A table has the source's transactions that committed before its snapshot or before the applied position, each once.
 //     A transaction of the target applies whole transactions, and moves that position with a compare-and-set.
 //   - The slot is confirmed only up to a position that the target has committed.
+//   - No cutover succeeds after a recovery of the target has discarded applied rows (target_history.go).
 //   - Foreign keys exist only once the applied position has passed the snapshots of all tables.
 //   - From the cutover until a failback, the source refuses the writes of clients. After that the target does (fence.go).
 //

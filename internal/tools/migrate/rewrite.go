@@ -35,14 +35,20 @@ func (s *session) checkRewrite(ctx context.Context, before, after member) (isSus
 }
 
 // checkSchemaAndRewrites is checkSchemaUnchanged, and also compares the rows of the tables that compareSchema suspects.
-func (s *session) checkSchemaAndRewrites(ctx context.Context) error {
+// It compares all tables if history cannot rule out a recovery.
+func (s *session) checkSchemaAndRewrites(ctx context.Context, history targetHistory) error {
 	suspectTables, err := s.compareSchema(ctx)
 	if err != nil {
 		return err
 	}
+	format := "the source has rewritten %s"
+	if !s.state.isOfCluster(history) {
+		s.reportProgress("Comparing all rows, since the migration began in another cluster, or involves release 0.4")
+		suspectTables, format = s.listTables(), "Ordex differs from the source in %s"
+	}
 	difference, err := s.findDifference(ctx, suspectTables)
 	if difference != "" {
-		return newLostChangesError("the source has rewritten %s", difference)
+		return newLostChangesError(format, difference)
 	}
 	return err
 }

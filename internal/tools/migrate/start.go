@@ -22,6 +22,8 @@ func Start(ctx context.Context, options Options, skipsUnsupported bool) error {
 		err := s.loadState(ctx, "")
 		if errors.Is(err, errNoMigration) {
 			err = s.createMigration(ctx, skipsUnsupported)
+		} else if err == nil {
+			_, err = s.checkTargetNotRecovered(ctx)
 		}
 		if err != nil {
 			return err
@@ -65,6 +67,10 @@ func (s *session) resumeMigration(ctx context.Context) error {
 }
 
 func (s *session) createMigration(ctx context.Context, skipsUnsupported bool) error {
+	history, err := s.queryTargetHistory(ctx)
+	if err != nil {
+		return err
+	}
 	s.reportProgress("Creating the schema")
 	findings, err := s.beginSchemaCreation(ctx)
 	// Another Start may have committed its state since this one looked for it.
@@ -80,7 +86,7 @@ func (s *session) createMigration(ctx context.Context, skipsUnsupported bool) er
 	if err := CheckFindings(findings, skipsUnsupported); err != nil {
 		return cmp.Or(executeStatement(ctx, s.target, "ROLLBACK"), err)
 	}
-	if err := s.insertState(ctx); err != nil {
+	if err := s.insertState(ctx, history); err != nil {
 		return err
 	}
 	if err := executeStatement(ctx, s.target, "COMMIT"); err != nil {

@@ -36,6 +36,8 @@ func FindRecordFunction(name string) *RecordFunction {
 		return createSlotFunction
 	case "pg_replication_slot_advance":
 		return advanceSlotFunction
+	case "ordex_last_recovery":
+		return lastRecoveryFunction
 	case "pg_logical_slot_get_binary_changes", "pg_logical_slot_peek_binary_changes":
 		return newSlotChangesFunction(strings.Contains(name, "_get_"))
 	}

@@ -21,6 +21,8 @@ type SlotSource interface {
 	GetSlots() (Slots, error)
 	ExportSnapshot() (name string, err error)
 	GetCurrentLSN() (uint64, error)
+	// GetLastRecovery returns the position of the last 'ordex admin recover', or 0. systemID is 0 if meta does not report that.
+	GetLastRecovery() (systemID int64, lsn uint64, err error)
 	GetExternalTransactionID() (uint64, error)
 }
 
@@ -59,6 +61,18 @@ var (
 			return slots.AdvanceSlot(ctx, string(arguments[0].Bytes()), arguments[1].LSN())
 		})
 )
+
+// lastRecoveryFunction lets 'ordex migrate' detect discarded commits. It keeps no slot in the cluster, which a recovery would invalidate.
+var lastRecoveryFunction = &RecordFunction{
+	Columns: parseColumns("system_id int8, lsn pg_lsn"), isVolatile: true,
+	visitRows: func(_ *Objects, ctx *expr.Context, _ []types.Datum, visit func(...types.Datum) error) error {
+		systemID, lsn, err := ctx.Session.(Source).GetLastRecovery()
+		if err != nil {
+			return err
+		}
+		return visit(types.NewInt(systemID), types.NewLSN(lsn))
+	},
+}
 
 func describeSlot(slot *metapb.Slot) row {
 	result := row{"slot_name": types.NewText(slot.Name), "temporary": types.NewBool(slot.IsTemporary), "active": types.NewBool(slot.OwnerId != 0)}

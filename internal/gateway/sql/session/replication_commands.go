@@ -2,7 +2,6 @@ package session
 
 import (
 	"fmt"
-	"math"
 	"strconv"
 
 	"github.com/jackc/pgerrcode"
@@ -87,7 +86,7 @@ func (s *Session) runReplicationCommand(command publisher.Command) (result comma
 	case publisher.IdentifySystem:
 		result.columns = newTextColumns("systemid", "timeline", "xlogpos", "dbname")
 		result.columns[1].Type = types.Int8
-		systemID := strconv.FormatUint(uint64(s.engine.services.Client.Node.ClusterID())&math.MaxInt64, 10)
+		systemID := strconv.FormatInt(s.engine.getSystemID(), 10)
 		result.row = []types.Datum{types.NewText(systemID), types.NewInt(1), formatLSN(changelog.ConvertToLSN(view.Timestamp)), types.NewText(catalog.DatabaseName)}
 	case publisher.CreateSlot:
 		return s.createSlot(command)

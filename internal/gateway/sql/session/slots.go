@@ -1,8 +1,11 @@
 package session
 
 import (
+	"math"
+
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/gateway/changelog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/publisher"
@@ -10,6 +13,10 @@ import (
 
 func (e *Engine) getPublisherServices() publisher.Services {
 	return publisher.Services{Client: e.services.Client, Pool: e.pool, TempDirectory: e.config.TempDirectory}
+}
+
+func (e *Engine) getSystemID() int64 {
+	return int64(uint64(e.services.Client.Node.ClusterID()) & math.MaxInt64)
 }
 
 // openSlots sets c.slots if the user has the privilege in schema.
@@ -42,6 +49,17 @@ func (h functionHost) ListSlots() ([]*metapb.Slot, error) {
 
 func (h functionHost) GetCurrentLSN() (uint64, error) {
 	return h.engine.getPublisherServices().FetchCurrentLSN(h.getContext())
+}
+
+func (h functionHost) GetLastRecovery() (systemID int64, lsn uint64, err error) {
+	list, err := h.engine.services.Client.Meta.FetchSlotList(h.getContext())
+	if err != nil || list.RecoveryTimestamp == nil {
+		return 0, 0, err
+	}
+	if *list.RecoveryTimestamp != 0 {
+		lsn = changelog.ConvertToLSN(*list.RecoveryTimestamp)
+	}
+	return h.engine.getSystemID(), lsn, nil
 }
 
 func (h functionHost) ExportSnapshot() (string, error) {
