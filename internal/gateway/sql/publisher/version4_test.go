@@ -174,3 +174,25 @@ func TestGatewayOfVersion4CannotMissChangeOfPublication(t *testing.T) {
 	owner.MustRun("ALTER PUBLICATION shop ADD TABLE visits")
 	require.Contains(t, writer.Run("DELETE FROM visits; COMMIT"), "ERROR 40001")
 }
+
+func TestExportedSnapshotOutlastsUpgrade(t *testing.T) {
+	t.Parallel()
+	started := startAtVersion4(t)
+	exporter := sqltest.Connect(t, started.DSNs[0])
+	exporter.MustRun("CREATE TABLE items (id int)")
+	exporter.MustRun("BEGIN ISOLATION LEVEL REPEATABLE READ")
+	name := exporter.MustRun("SELECT pg_export_snapshot()")
+	operator, err := admin.Open(started.ClientConfig)
+	require.NoError(t, err)
+	defer operator.Close()
+	require.Eventually(t, func() bool {
+		_, err := operator.UpgradeCluster(t.Context())
+		return err == nil
+	}, sqltest.Timeout, 100*time.Millisecond)
+	for _, dsn := range started.DSNs {
+		importer := sqltest.Connect(t, dsn)
+		importer.MustRun("INSERT INTO items VALUES (1)")
+		importer.WaitUntil("SELECT left(pg_export_snapshot(), 8) <> '"+name[:8]+"'", "t")
+		importer.Expect("BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '"+name+"'; SELECT count(*) FROM items", "BEGIN\nSET\n0")
+	}
+}

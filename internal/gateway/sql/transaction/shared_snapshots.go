@@ -70,14 +70,19 @@ func (t *Transaction) HasFailedAfterExport(timestamp uint64) bool {
 }
 
 // formatSnapshotName returns the argument of ImportSnapshot. Its checksum covers the cluster's ID, so no other name
-// follows from it. The gateways of release 0.4 expect a part of that ID instead, and no process ID.
+// follows from it.
 func (t *Transaction) formatSnapshotName(timestamp uint64, processID int32) string {
 	node := t.services.Client.Node
 	if node.GetClusterVersion() < version.Correctness {
-		return fmt.Sprintf(snapshotNameFormat, uint32(node.ClusterID()), timestamp, 1)
+		return t.formatVersion4SnapshotName(timestamp)
 	}
 	digest := sha256.Sum256(fmt.Appendf(nil, "%d %d %d", uint64(node.ClusterID()), timestamp, processID))
 	return fmt.Sprintf(snapshotNameFormat, binary.BigEndian.Uint32(digest[:]), timestamp, processID)
+}
+
+// formatVersion4SnapshotName returns what the gateways of release 0.4 expect: a part of the cluster's ID, and no process ID.
+func (t *Transaction) formatVersion4SnapshotName(timestamp uint64) string {
+	return fmt.Sprintf(snapshotNameFormat, uint32(t.services.Client.Node.ClusterID()), timestamp, 1)
 }
 
 // releaseExportedSnapshot ends a reader whose snapshot other sessions may have imported.
@@ -122,9 +127,10 @@ func (t *Transaction) ImportSnapshot(ctx context.Context, name string, sendSigna
 	var timestamp uint64
 	var processID int32
 	_, err := fmt.Sscanf(name, "%X-%X-%d", new(uint32), &timestamp, &processID)
-	isExported := err == nil && timestamp != 0 && name == t.formatSnapshotName(timestamp, processID)
-	// Below cluster version 5, all processes give the same name.
-	if isExported && name != t.formatSnapshotName(timestamp, 0) {
+	// A name from before 'admin upgrade' outlasts that, and has no process to ask.
+	isFromVersion4 := name == t.formatVersion4SnapshotName(timestamp)
+	isExported := err == nil && timestamp != 0 && (isFromVersion4 || name == t.formatSnapshotName(timestamp, processID))
+	if isExported && !isFromVersion4 {
 		isExported, err = sendSignal(ctx, &metapb.SessionSignal{ProcessId: processID, ExportedTimestamp: timestamp})
 		if errors.Is(err, ErrExporterFailed) {
 			return err
