@@ -28,13 +28,16 @@ WITH schemas AS (
 	SELECT *, ARRAY(SELECT attname FROM unnest(indkey[:indnkeyatts - 1]) WITH ORDINALITY k (number, position)
 		LEFT JOIN pg_attribute ON attrelid = indrelid AND attnum = number ORDER BY position) AS column_names
 	FROM pg_index WHERE indisvalid
+), unvalidated_not_nulls AS (
+	-- Old rows may be NULL, although attnotnull is set.
+	SELECT conrelid, conkey[1] AS number FROM pg_constraint WHERE contype = 'n' AND NOT convalidated
 ), late_checks AS (
 	-- The validation of a volatile CHECK would run its side effects as a superuser.
 	SELECT format('%I ON %s', conname, r.name) AS name,
 		CASE WHEN convalidated AND NOT 'v' = ANY (volatilities) THEN format('ALTER TABLE %s VALIDATE CONSTRAINT %I', r.name, conname) END AS validation
 	FROM relations r JOIN pg_constraint ON conrelid = r.oid, LATERAL (SELECT ARRAY(
 		SELECT provolatile::text FROM regexp_matches(conbin::text, ':(?:op)?funcid (\d+)', 'g') AS calls (ids) JOIN pg_proc p ON p.oid = ids[1]::oid)) AS functions (volatilities)
-	WHERE contype = 'c' AND (NOT convalidated OR conbin::text ~ '[{](SQLVALUEFUNCTION|COERCEVIAIO) ' OR 'i' <> ANY (volatilities))
+	WHERE contype IN ('c', 'n') AND (NOT convalidated OR conbin::text ~ '[{](SQLVALUEFUNCTION|COERCEVIAIO) ' OR 'i' <> ANY (volatilities))
 ), tables AS (
 	SELECT r.name, json_build_object(
 		'Name', r.name, 'SchemaName', nspname, 'RelationName', relname, 'Key', key.column_names,
@@ -44,7 +47,8 @@ WITH schemas AS (
 			WHERE indrelid = r.oid AND amname = 'btree' AND indpred IS NULL AND indkey[0] > 0 ORDER BY indisunique DESC, indexrelid LIMIT 1),
 		'SourceColumns', (SELECT json_agg(json_build_object(
 				'Name', attname, 'Number', attnum, 'Type', format_type(atttypid, atttypmod), 'DimensionCount', attndims,
-				'BaseType', CASE WHEN typtype = 'd' THEN format_type(typbasetype, typtypmod) END, 'IsNotNull', attnotnull,
+				'BaseType', CASE WHEN typtype = 'd' THEN format_type(typbasetype, typtypmod) END,
+				'IsNotNull', attnotnull AND (attrelid, attnum) NOT IN (SELECT conrelid, number FROM unvalidated_not_nulls),
 				'Collation', nullif(attcollation, typcollation)::regcollation, 'IsVirtual', attgenerated = 'v',
 				'Generation', (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum AND attgenerated <> '')
 			) ORDER BY attnum)
@@ -69,7 +73,8 @@ WITH schemas AS (
 	) AS definition
 	FROM relations r LEFT JOIN LATERAL (
 		SELECT column_names FROM indexes WHERE indrelid = r.oid AND indisunique AND indimmediate AND indpred IS NULL AND indexprs IS NULL
-			AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = r.oid AND attname = ANY (column_names) AND (NOT attnotnull OR attgenerated <> ''))
+			AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = r.oid AND attname = ANY (column_names)
+				AND (NOT attnotnull OR attgenerated <> '' OR (attrelid, attnum) IN (SELECT conrelid, number FROM unvalidated_not_nulls)))
 		ORDER BY indisreplident DESC, indisprimary DESC, indexrelid LIMIT 1) key ON true
 	WHERE r.kind = 'table'
 ), owned (kind, name, owner, acl) AS (
@@ -95,9 +100,11 @@ WITH schemas AS (
 			CASE WHEN contype = 'f' THEN 'foreign key' ELSE 'constraint' END, format('%I ON %s', conname, r.name),
 			ARRAY[statement, regexp_replace(statement, ' DEFERRABLE( INITIALLY DEFERRED)?$', '')]
 		FROM all_relations r JOIN pg_constraint c ON conrelid = r.oid,
-			format('ALTER TABLE %s ADD CONSTRAINT %I %s%s', r.name, conname, pg_get_constraintdef(c.oid),
+			format('ALTER TABLE %s ADD CONSTRAINT %I %s%s', r.name, conname, CASE WHEN contype <> 'n' THEN pg_get_constraintdef(c.oid)
+					ELSE (SELECT format('CHECK (%I IS NOT NULL) NOT VALID', attname) FROM pg_attribute WHERE attrelid = r.oid AND attnum = conkey[1]) END,
 				CASE WHEN contype = 'f' AND convalidated THEN ' NOT VALID' END) statement
-		WHERE (contype IN ('c', 'u', 'x', 'f') OR contype = 'p' AND relispartition) AND conparentid = 0 AND (coninhcount = 0 OR NOT relispartition)
+		WHERE (contype IN ('c', 'u', 'x', 'f') OR contype = 'p' AND relispartition OR contype = 'n' AND NOT convalidated AND NOT relispartition)
+			AND conparentid = 0 AND (coninhcount = 0 OR NOT relispartition)
 	UNION ALL SELECT 10, kind, name, ARRAY[format('CREATE %s %s %s AS %s %s', kind, name,
 			CASE relkind WHEN 'v' THEN 'WITH (' || array_to_string(reloptions, ', ') || ')' END, rtrim(pg_get_viewdef(oid), ';'),
 			CASE relkind WHEN 'm' THEN 'WITH NO DATA' END)] FROM relations WHERE relkind IN ('v', 'm')

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -124,4 +125,22 @@ func TestStagingTableMayBePublished(t *testing.T) {
 		UPDATE pages SET position = 3`, maxBatchBytes>>20))
 	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
 	f.assertEqualResults("TABLE pages")
+}
+
+func TestUnvalidatedNotNullBecomesCheck(t *testing.T) {
+	f := newFixture(t, "CREATE TABLE users (email text UNIQUE, visit_count int); INSERT INTO users VALUES (NULL, 1), (NULL, 2), ('a', 3)")
+	constraint := "CHECK (email IS NOT NULL)"
+	if f.hasSourceVersion(18) {
+		constraint = "NOT NULL email"
+	}
+	f.source.MustRun("ALTER TABLE users ADD CONSTRAINT has_email " + constraint + " NOT VALID; COMMENT ON CONSTRAINT has_email ON users IS 'required'")
+	assert.NotContains(t, strings.Join(f.listFindings(), "\n"), SeverityUnsupported)
+	f.startFollowing()
+	f.source.MustRun("UPDATE users SET email = 'b' WHERE visit_count = 1")
+	require.NoError(t, Cutover(f.ctx, f.options, 0, f.options.TargetDSNs[0]))
+	f.target.Expect("SELECT conname, convalidated, obj_description(oid, 'pg_constraint') FROM pg_constraint WHERE contype = 'c'", "has_email|f|required")
+	f.target.Expect("INSERT INTO users VALUES (NULL, 4)", "ERROR 23514")
+	f.target.MustRun("UPDATE users SET email = 'c' WHERE visit_count = 2")
+	require.NoError(t, Failback(f.ctx, f.options, 0))
+	f.assertEqualResults("TABLE users")
 }
