@@ -146,16 +146,12 @@ const serverSettingsQuery = `SELECT 'note', 'setting ' || name, format('it is %L
 			'bytea_output', 'standard_conforming_strings', 'statement_timeout', 'lock_timeout', 'idle_in_transaction_session_timeout')
 		AND reset_val NOT IN ('UTC', 'Etc/UTC', 'pg_catalog.english')`
 
-// listSettingFindings needs a connection without the settings of the migration.
 func (s *session) listSettingFindings(ctx context.Context) ([]Finding, error) {
-	connection, err := pgx.Connect(ctx, s.SourceDSN)
+	connection, err := s.connectWithDefaults(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer connection.Close(ctx)
-	if err := executeStatement(ctx, connection, "SET search_path = pg_catalog"); err != nil {
-		return nil, err
-	}
 	rows, _ := connection.Query(ctx, serverSettingsQuery) // CollectRows returns the error.
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[Finding])
 }

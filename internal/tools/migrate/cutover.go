@@ -134,9 +134,10 @@ func Cutover(ctx context.Context, options Options, quietPeriod time.Duration, fa
 }
 
 // disableEventTriggers applies to the session of a superuser, and not to ENABLE ALWAYS. The writes of a trigger that logs
-// schema changes would never let the source become quiet, or equal to the target.
+// schema changes would never let the source become quiet, or equal to the target. The fence needs its own triggers, which event_triggers = off would disable too.
 func (s *session) disableEventTriggers(ctx context.Context) error {
-	return executeStatement(ctx, s.source, "SELECT set_config('session_replication_role', 'replica', false) WHERE current_setting('is_superuser')::boolean")
+	return executeStatement(ctx, s.source, `SELECT set_config(name, value, false) FROM (VALUES ('session_replication_role', 'replica'), ('event_triggers', 'on')) settings (name, value)
+		WHERE current_setting('is_superuser')::boolean AND current_setting(name, true) IS NOT NULL`)
 }
 
 // validateChecks follows the cutover, since it reads all rows of the tables.

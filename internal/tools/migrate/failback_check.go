@@ -14,6 +14,33 @@ const ownerProblemQuery = `SELECT coalesce(min(CASE
 	FROM pg_class c, pg_class root JOIN pg_roles r ON r.oid = root.relowner
 	WHERE c.oid = ANY ($1::oid[]) AND root.oid = ($1::oid[])[1] AND NOT rolsuper AND current_setting('server_version_num')::int >= 160000`
 
+// hasArrayQuery takes the OID of a table. It also finds arrays within domains and composite types.
+const hasArrayQuery = `WITH RECURSIVE types (oid) AS (SELECT reltype FROM pg_class WHERE oid = $1
+		UNION SELECT part.oid FROM types JOIN pg_type USING (oid), LATERAL (
+			SELECT typbasetype UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND attgenerated = '') part (oid)
+	) SELECT EXISTS (SELECT FROM types JOIN pg_type USING (oid) WHERE typcategory = 'A')`
+
+// findArrayProblem is findFailbackProblem for array_nulls. A subscription has the defaults of its owner, and no settings of its own.
+func (s *session) findArrayProblem(ctx context.Context, t *table) (problem string, err error) {
+	if s.hasArrayNulls == nil {
+		connection, err := s.connectWithDefaults(ctx)
+		if err != nil {
+			return "", err
+		}
+		defer connection.Close(ctx)
+		if s.hasArrayNulls, err = queryValue[*bool](ctx, connection, "SELECT current_setting('array_nulls')::boolean"); err != nil {
+			return "", err
+		}
+	}
+	if *s.hasArrayNulls {
+		return "", nil
+	}
+	if hasArray, err := queryValue[bool](ctx, s.source, hasArrayQuery, t.Members[0].OID); !hasArray {
+		return "", err
+	}
+	return "it has an array, whose NULL elements a subscription would store as text while array_nulls is off for the role of --source (ALTER ROLE ... SET array_nulls = on)", nil
+}
+
 // findFailbackProblem returns why the source could not apply the changes of t, or "". targetNames has its columns in the target.
 func (s *session) findFailbackProblem(ctx context.Context, t *table, targetNames []string) (problem string, err error) {
 	for _, name := range targetNames {
@@ -23,6 +50,9 @@ func (s *session) findFailbackProblem(ctx context.Context, t *table, targetNames
 	}
 	if t.needsAllOldValues() && t.hasGeneratedColumn(targetNames) {
 		return "it has a generated column, and no primary key as its replica identity", nil
+	}
+	if problem, err := s.findArrayProblem(ctx, t); problem != "" || err != nil {
+		return problem, err
 	}
 	return queryValue[string](ctx, s.source, ownerProblemQuery, t.listMemberOIDs())
 }

@@ -72,9 +72,12 @@ var commonSettings = map[string]string{
 
 // sourceSettings make the source notice a lost client by TCP, so that a slow target does not end the stream.
 // The fence must let the writes of event triggers pass, which the statements of the migration fire.
+// The last two lines undo defaults that would change the meaning of a statement or of its result, and that Ordex lacks.
 var sourceSettings = map[string]string{
 	"idle_session_timeout": "0", "wal_sender_timeout": "0", "tcp_keepalives_idle": "15", "tcp_keepalives_interval": "5", "tcp_keepalives_count": "3",
-	"synchronize_seqscans": "off", "synchronous_commit": "local", "ordex.allow_writes": "on",
+	"synchronize_seqscans": "off", "synchronous_commit": "local", "ordex.allow_writes": "on", "tcp_user_timeout": "0",
+	"array_nulls": "on", "quote_all_identifiers": "off", "transform_null_equals": "off", "backslash_quote": "safe_encoding", "xmloption": "content",
+	"exit_on_error": "off", "default_tablespace": "", "default_table_access_method": "heap", "enable_tidscan": "on", "gin_fuzzy_search_limit": "0",
 }
 
 // targetSettings turn the actions of foreign keys off, since the source sends their effects.
@@ -93,6 +96,31 @@ func connect(ctx context.Context, dsn string, settings ...map[string]string) (*p
 		// The names are case-insensitive, and would be sent in random order.
 		maps.DeleteFunc(config.RuntimeParams, func(name, _ string) bool { return values[strings.ToLower(name)] != "" })
 		maps.Copy(config.RuntimeParams, values)
+	}
+	connection, err := pgx.ConnectConfig(ctx, config)
+	// An earlier version would refuse this as a parameter of the connection.
+	if err == nil && getMajorVersion(connection) >= 17 {
+		if err = connection.PgConn().Exec(ctx, "SET transaction_timeout = 0").Close(); err != nil {
+			_ = connection.Close(ctx)
+			return nil, err
+		}
+	}
+	return connection, err
+}
+
+func getMajorVersion(connection *pgx.Conn) (majorVersion int) {
+	_, _ = fmt.Sscanf(connection.PgConn().ParameterStatus("server_version"), "%d", &majorVersion)
+	return majorVersion
+}
+
+// connectWithDefaults overrides only search_path and statement_timeout of the source.
+func (o Options) connectWithDefaults(ctx context.Context) (*pgx.Conn, error) {
+	config, err := pgx.ParseConfig(o.SourceDSN)
+	if err != nil {
+		return nil, err
+	}
+	config.AfterConnect = func(ctx context.Context, connection *pgconn.PgConn) error {
+		return connection.Exec(ctx, "SET statement_timeout = 0; SET search_path = pg_catalog").Close()
 	}
 	return pgx.ConnectConfig(ctx, config)
 }
@@ -117,6 +145,8 @@ type session struct {
 	roles []*roleObject
 	// failedScanCounts has, by a table's name, how many snapshots the source has invalidated by truncating or rewriting it.
 	failedScanCounts map[string]int
+	// hasArrayNulls is the default of array_nulls for the source's role, or nil until it is needed.
+	hasArrayNulls *bool
 }
 
 func (s *session) closeSource(ctx context.Context) {

@@ -53,8 +53,7 @@ func (o Options) openSnapshot(ctx context.Context, dsn string, settings map[stri
 }
 
 func (o Options) importSnapshot(ctx context.Context, name string) (*snapshot, error) {
-	return o.openSnapshot(ctx, o.SourceDSN, sourceSettings, "SET TRANSACTION SNAPSHOT "+sqlclient.QuoteText(name)+
-		"; SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout'")
+	return o.openSnapshot(ctx, o.SourceDSN, sourceSettings, "SET TRANSACTION SNAPSHOT "+sqlclient.QuoteText(name)+"; SELECT")
 }
 
 // createSlot returns the snapshot of a new slot, which is temporary if slotName is empty. It waits for the source's open write transactions.

@@ -97,9 +97,7 @@ func formatCreatePublication(name string, tables []string) string {
 
 // canPublishGenerated reports whether the source can publish stored generated columns.
 func (s *session) canPublishGenerated() bool {
-	var majorVersion int
-	_, _ = fmt.Sscanf(s.source.PgConn().ParameterStatus("server_version"), "%d", &majorVersion)
-	return majorVersion >= 18
+	return getMajorVersion(s.source) >= 18
 }
 
 // releaseSlot ends the stream of an earlier attempt, or of a Start that has not yet noticed the cutover.
