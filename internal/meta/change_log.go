@@ -67,7 +67,7 @@ func (l *leader) reportClock(ctx context.Context, report *metapb.ReportClockRequ
 		// ErrRetry would make a store search for another leader, and delay its heartbeats.
 		return nil, errors.New("too few stores have confirmed the leader's history")
 	}
-	l.machine.RecordClockReport(report)
+	readingGapCount := l.machine.RecordClockReport(report)
 	present, term, hasStep := l.machine.ObservePresent()
 	if hasStep {
 		// The entry after the commit carries its samples.
@@ -77,7 +77,7 @@ func (l *leader) reportClock(ctx context.Context, report *metapb.ReportClockRequ
 	} else if report.HasForwardStep && l.logIdleTime(ctx, time.Now()) != nil {
 		return nil, metapb.ErrRetry
 	}
-	return &metapb.ReportClockReply{Term: term, Time: present.Time}, nil
+	return &metapb.ReportClockReply{Term: term, Time: present.Time, ReadingGapCount: readingGapCount}, nil
 }
 
 // keepsIdleTime reports whether an idle leader logs its time.

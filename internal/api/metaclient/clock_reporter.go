@@ -28,10 +28,11 @@ type ClockReporter struct {
 	attemptedOffset atomic.Int64
 
 	mutex wait.Mutex
-	// reportedOffset is the offset at the last successful report, and maxOffset the highest since, which was last seen at maxOffsetTime.
-	reportedOffset, maxOffset, maxOffsetTime int64
-	// repeatedPeriod has the times of the forward steps that were undone before a leader learned of them, or is nil.
+	// reportedOffset is the offset at the last successful report, and maxOffset the highest since, which was seen from stepTime to maxOffsetTime.
+	reportedOffset, maxOffset, stepTime, maxOffsetTime int64
+	// repeatedPeriod has the times of the forward steps that were undone before a leader learned of them, or is nil. Each lasted at least stepDuration.
 	repeatedPeriod *metapb.ClockRun
+	stepDuration   int64
 	// leaderClock is the last accepted reply, which arrived at leaderClockInstant.
 	leaderClock        *metapb.ReportClockReply
 	leaderClockInstant monotonic.Instant
@@ -85,6 +86,9 @@ func (r *ClockReporter) readMaxOffset() (wallTime, offset int64) {
 
 // reportLocked takes a result of readMinOffset. After a failure, the next call reports the same steps.
 func (r *ClockReporter) reportLocked(ctx context.Context, seenTime time.Time, seenOffset int64) {
+	if seenOffset > r.maxOffset+maxIgnoredStepMicroseconds {
+		r.stepTime = seenTime.UnixMicro()
+	}
 	if seenOffset >= r.maxOffset-maxIgnoredStepMicroseconds {
 		r.maxOffset, r.maxOffsetTime = max(r.maxOffset, seenOffset), seenTime.UnixMicro()
 	}
@@ -92,11 +96,14 @@ func (r *ClockReporter) reportLocked(ctx context.Context, seenTime time.Time, se
 	defer r.attemptedOffset.Store(offset)
 	hasForwardStep := r.maxOffset > r.reportedOffset+maxIgnoredStepMicroseconds
 	if step := r.maxOffset - offset; hasForwardStep && step > maxIgnoredStepMicroseconds {
+		if duration := r.maxOffsetTime - r.stepTime; r.repeatedPeriod == nil || duration < r.stepDuration {
+			r.stepDuration = duration
+		}
 		startTime := r.maxOffsetTime - step
 		r.repeatedPeriod = &metapb.ClockRun{
 			StartTime: min(startTime, cmp.Or(r.repeatedPeriod.GetStartTime(), startTime)), EndTime: max(wallTime+step, r.repeatedPeriod.GetEndTime()),
 		}
-		r.maxOffset, r.maxOffsetTime, r.reportedOffset = offset, wallTime, min(r.reportedOffset, offset)
+		r.maxOffset, r.stepTime, r.maxOffsetTime, r.reportedOffset = offset, wallTime, wallTime, min(r.reportedOffset, offset)
 	}
 	if r.sendReport(ctx, hasForwardStep) == nil {
 		r.reportedOffset, r.maxOffset, r.repeatedPeriod = offset, offset, nil
@@ -111,7 +118,9 @@ func (r *ClockReporter) sendReport(ctx context.Context, hasForwardStep bool) err
 	defer cancel()
 	// A request that has waited for an election has an outdated estimate, so a new leader gets a second one.
 	for expectedTerm := r.leaderClock.GetTerm(); ; {
-		request, reply := &metapb.ReportClockRequest{HasForwardStep: hasForwardStep, RepeatedPeriod: r.repeatedPeriod}, &metapb.ReportClockReply{}
+		request, reply := &metapb.ReportClockRequest{
+			HasForwardStep: hasForwardStep, RepeatedPeriod: r.repeatedPeriod, StepDuration: r.stepDuration, ReadingGapCount: r.leaderClock.GetReadingGapCount(),
+		}, &metapb.ReportClockReply{}
 		if r.leaderClock != nil {
 			elapsedTime := (monotonic.Now() - r.leaderClockInstant).Microseconds()
 			request.LeaderTerm, request.LeaderTime = r.leaderClock.Term, r.leaderClock.Time+elapsedTime-elapsedTime/driftDivisor

@@ -216,8 +216,12 @@ type ReportClockRequest struct {
 	HasForwardStep bool `protobuf:"varint,3,opt,name=has_forward_step,json=hasForwardStep,proto3" json:"has_forward_step,omitempty"`
 	// The sender's own clock has passed repeated_period twice, since it undid a forward step that it could not report.
 	RepeatedPeriod *ClockRun `protobuf:"bytes,4,opt,name=repeated_period,json=repeatedPeriod,proto3" json:"repeated_period,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// step_duration is a lower bound of the microseconds for which each of those steps lasted.
+	StepDuration int64 `protobuf:"varint,5,opt,name=step_duration,json=stepDuration,proto3" json:"step_duration,omitempty"`
+	// reading_gap_count is that of the last reply.
+	ReadingGapCount uint64 `protobuf:"varint,6,opt,name=reading_gap_count,json=readingGapCount,proto3" json:"reading_gap_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReportClockRequest) Reset() {
@@ -278,12 +282,28 @@ func (x *ReportClockRequest) GetRepeatedPeriod() *ClockRun {
 	return nil
 }
 
+func (x *ReportClockRequest) GetStepDuration() int64 {
+	if x != nil {
+		return x.StepDuration
+	}
+	return 0
+}
+
+func (x *ReportClockRequest) GetReadingGapCount() uint64 {
+	if x != nil {
+		return x.ReadingGapCount
+	}
+	return 0
+}
+
 type ReportClockReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Time  int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	// reading_gap_count rises after each long period in which the leader has not read its clock.
+	ReadingGapCount uint64 `protobuf:"varint,3,opt,name=reading_gap_count,json=readingGapCount,proto3" json:"reading_gap_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReportClockReply) Reset() {
@@ -326,6 +346,13 @@ func (x *ReportClockReply) GetTerm() uint64 {
 func (x *ReportClockReply) GetTime() int64 {
 	if x != nil {
 		return x.Time
+	}
+	return 0
+}
+
+func (x *ReportClockReply) GetReadingGapCount() uint64 {
+	if x != nil {
+		return x.ReadingGapCount
 	}
 	return 0
 }
@@ -693,17 +720,20 @@ const file_internal_api_metapb_history_proto_rawDesc = "" +
 	"\n" +
 	"start_time\x18\x01 \x01(\x03R\tstartTime\x12\x19\n" +
 	"\bend_time\x18\x02 \x01(\x03R\aendTime\x12(\n" +
-	"\x10first_log_number\x18\x03 \x01(\x04R\x0efirstLogNumber\"\xbf\x01\n" +
+	"\x10first_log_number\x18\x03 \x01(\x04R\x0efirstLogNumber\"\x90\x02\n" +
 	"\x12ReportClockRequest\x12\x1f\n" +
 	"\vleader_term\x18\x01 \x01(\x04R\n" +
 	"leaderTerm\x12\x1f\n" +
 	"\vleader_time\x18\x02 \x01(\x03R\n" +
 	"leaderTime\x12(\n" +
 	"\x10has_forward_step\x18\x03 \x01(\bR\x0ehasForwardStep\x12=\n" +
-	"\x0frepeated_period\x18\x04 \x01(\v2\x14.ordex.meta.ClockRunR\x0erepeatedPeriod\":\n" +
+	"\x0frepeated_period\x18\x04 \x01(\v2\x14.ordex.meta.ClockRunR\x0erepeatedPeriod\x12#\n" +
+	"\rstep_duration\x18\x05 \x01(\x03R\fstepDuration\x12*\n" +
+	"\x11reading_gap_count\x18\x06 \x01(\x04R\x0freadingGapCount\"f\n" +
 	"\x10ReportClockReply\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\x03R\x04time\"\xb8\x01\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\x12*\n" +
+	"\x11reading_gap_count\x18\x03 \x01(\x04R\x0freadingGapCount\"\xb8\x01\n" +
 	"\vCatalogEdit\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x06tables\x18\x02 \x03(\v2\x11.ordex.meta.TableR\x06tables\x12*\n" +

@@ -11,8 +11,11 @@ import (
 // The samples of its period thus have no gap.
 const maxReportAge = commitclock.MaxRegularGap / 2
 
+// A running leader reads its clock more often than once in maxRegularReadingGap, so it sees any step that lasts longer.
+const maxRegularReadingGap = IdleEntryInterval * 3 / 2
+
 // RecordClockReport makes the next commit record the times that the clock has passed twice according to report.
-func (m *Machine) RecordClockReport(report *metapb.ReportClockRequest) {
+func (m *Machine) RecordClockReport(report *metapb.ReportClockRequest) (readingGapCount uint64) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	t := &m.timer
@@ -21,9 +24,14 @@ func (m *Machine) RecordClockReport(report *metapb.ReportClockRequest) {
 	if report.LeaderTerm != 0 && report.LeaderTerm != m.state.applied.Term {
 		t.addReportedPeriodLocked(t.termStartWallTime, report.LeaderTime-time.Since(t.termStartTime).Microseconds())
 	}
-	if period := report.RepeatedPeriod; period != nil {
+	t.readLocked()
+	// The leader has either seen an observable step itself, or only the sender's clock has stepped.
+	isObservable := report.LeaderTerm == m.state.applied.Term && report.ReadingGapCount == t.readingGapCount &&
+		report.StepDuration > maxRegularReadingGap.Microseconds()
+	if period := report.RepeatedPeriod; period != nil && !isObservable {
 		t.addReportedPeriodLocked(period.StartTime, period.EndTime)
 	}
+	return t.readingGapCount
 }
 
 func (t *commitTimer) addReportedPeriodLocked(startTime, endTime int64) {

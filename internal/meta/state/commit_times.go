@@ -39,6 +39,8 @@ type commitTimer struct {
 	// lastWallTime was read before lastEndTime, which is on the monotonic clock.
 	lastWallTime int64
 	lastEndTime  time.Time
+	// readingGapCount counts the readings of the wall clock that came over maxRegularReadingGap after the previous one.
+	readingGapCount uint64
 	// stepTimes are the times of samples that reveal a step back, for the next commit.
 	stepTimes []int64
 	// reportedTimes follow stepTimes, for the period that other nodes have reported (clock_reports.go).
@@ -66,7 +68,11 @@ func (t *commitTimer) readLocked() int64 {
 		// Several steps count as one, since an interval of the change log must hold all samples of a timestamp.
 		t.stepTimes = []int64{slices.Max(stepTimes), slices.Min(stepTimes)}
 	}
-	t.lastWallTime, t.lastEndTime = wallTime, time.Now()
+	endTime := time.Now()
+	if endTime.Sub(t.lastEndTime) > maxRegularReadingGap {
+		t.readingGapCount++
+	}
+	t.lastWallTime, t.lastEndTime = wallTime, endTime
 	return wallTime
 }
 

@@ -115,6 +115,38 @@ func TestStepBackDuringDowntimeOfMetaIsRefused(t *testing.T) {
 	}
 }
 
+func TestUndoneStepOfOnlyAnIsolatedGatewayRefusesNoTime(t *testing.T) {
+	runClockReportTest(t, func(s *shop) {
+		var offset atomic.Int64
+		_, stop := s.startClockReporter(&offset)
+		defer stop()
+		s.network.Isolate("reporter", 12*time.Second)
+		offset.Store(int64(20 * time.Second))
+		time.Sleep(8 * time.Second)
+		offset.Store(0)
+		time.Sleep(8 * time.Second)
+		rows, err := s.readAfterCommit(time.Now().Add(5 * time.Second))
+		require.NoError(s.t, err)
+		require.Equal(s.t, []row{{1}, {1}, {1}}, rows)
+	})
+}
+
+func TestUndoneStepOfAllClocksDuringIsolationIsRefused(t *testing.T) {
+	// Only the gateway reads its clock during the first step.
+	for _, duration := range []time.Duration{0, 8 * time.Second} {
+		runClockReportTest(t, func(s *shop) {
+			reporter, stop := s.startClockReporter(&s.clockOffset)
+			defer stop()
+			s.network.Isolate("reporter", 12*time.Second)
+			s.clockOffset.Store(int64(20 * time.Second))
+			time.AfterFunc(duration+time.Microsecond, func() { s.clockOffset.Store(0) })
+			readTime := reporter.ReadTime()
+			time.Sleep(14 * time.Second)
+			s.requireAmbiguousAfterCommit(readTime)
+		})
+	}
+}
+
 func TestStepsOfOnlyAGatewayRefuseNoTime(t *testing.T) {
 	runClockReportTest(t, func(s *shop) {
 		var offset atomic.Int64
