@@ -77,6 +77,8 @@ type replicationClient struct {
 	endTime      time.Time
 	// If confirmsChanges, every other poll finds a status that confirms all messages.
 	confirmsChanges, hasSentStatus bool
+	// If answersKeepalives, so does the poll after a request for a reply.
+	answersKeepalives, isReplyRequested bool
 }
 
 func (*replicationClient) BeginCopyBoth()                          {}
@@ -86,6 +88,8 @@ func (*replicationClient) FlushWithin(time.Duration) (bool, error) { return true
 func (c *replicationClient) SendCopyData(data []byte) (isFull bool) {
 	if data[0] == 'w' {
 		time.Sleep(c.messageDelay)
+	} else if c.answersKeepalives && data[len(data)-1] != 0 {
+		c.isReplyRequested = true
 	}
 	return true
 }
@@ -94,9 +98,10 @@ func (c *replicationClient) PollCopyData() ([]byte, error) {
 	if time.Now().After(c.endTime) {
 		return nil, io.EOF
 	}
-	if c.hasSentStatus = c.confirmsChanges && !c.hasSentStatus; !c.hasSentStatus {
+	if c.hasSentStatus = c.confirmsChanges && !c.hasSentStatus; !c.hasSentStatus && !c.isReplyRequested {
 		return nil, nil
 	}
+	c.isReplyRequested = false
 	return fmt.Appendf(nil, "r%s\x00", bytes.Repeat([]byte{0x7f}, 32)), nil
 }
 
@@ -148,5 +153,24 @@ func TestOnlyConsumersThatProgressKeepDroppedTables(t *testing.T) {
 		})
 		require.Empty(a.t, a.listInvalidSlotsAfter(90*time.Second))
 		require.Equal(a.t, []string{"failing", "unconfirmed", "blocked"}, a.listInvalidSlotsAfter(90*time.Second))
+	})
+}
+
+// PostgreSQL confirms nothing by itself while more messages are waiting.
+func TestBusyConsumerIsAskedToConfirmAnImport(t *testing.T) {
+	runSlotPinTest(t, func(a *archiveTest) {
+		a.query("CREATE PUBLICATION shop FOR ALL TABLES")
+		a.query("SELECT pg_create_logical_replication_slot('busy', 'pgoutput')")
+		a.restoreTableAs("t", "first_copy")
+		var tasks sync.WaitGroup
+		defer tasks.Wait()
+		// Each restore takes this client 200 s.
+		tasks.Go(func() {
+			assert.NoError(a.t, a.streamSlot("busy", replicationClient{messageDelay: 2 * time.Second, answersKeepalives: true}, 7*time.Minute))
+		})
+		time.Sleep(10 * time.Second)
+		a.restoreTableAs("t", "second_copy")
+		a.query("DROP TABLE notes")
+		require.Empty(a.t, a.listInvalidSlotsAfter(6*time.Minute))
 	})
 }

@@ -23,6 +23,8 @@ const (
 	maxIntervalDelay = 500 * time.Millisecond
 	// clientPollInterval is the longest time for which a message of the client stays unread while the stream is busy.
 	clientPollInterval = 20 * time.Millisecond
+	// confirmationRequestInterval is far below the time after which meta takes an unconfirmed publication for a stall.
+	confirmationRequestInterval = 10 * time.Second
 
 	// The types of the CopyData messages of a stream.
 	messageData, messageKeepalive            = 'w', 'k'
@@ -54,6 +56,8 @@ type stream struct {
 	timeout                       time.Duration
 	lastPollTime, lastMessageTime time.Time
 	isReplyRequested              bool
+	// confirmationRequestTime is that of the last request to confirm a publication, or of the last poll at which none was awaited.
+	confirmationRequestTime time.Time
 	// The client has confirmed the commits up to confirmedTimestamp. The cursor follows that up to the start of the current interval, whose read needs it.
 	confirmedTimestamp, intervalStart uint64
 	// reportedPosition is that of the last keepalive.
@@ -164,7 +168,7 @@ func (t *stream) readClientMessages() error {
 			return err
 		case message == nil:
 			t.decoder.slot.raiseCursor(min(t.confirmedTimestamp, t.intervalStart))
-			return t.checkTimeout(needsKeepalive)
+			return cmp.Or(t.requestConfirmation(), t.checkTimeout(needsKeepalive))
 		case len(message) >= statusBytes && message[0] == messageStatus:
 			flushedTimestamp := changelog.ConvertToTimestamp(binary.BigEndian.Uint64(message[flushedLSNOffset:]))
 			t.confirmedTimestamp = max(t.confirmedTimestamp, min(flushedTimestamp, t.decoder.position))
@@ -174,6 +178,20 @@ func (t *stream) readClientMessages() error {
 		}
 		t.lastMessageTime, t.isReplyRequested = t.lastPollTime, false
 	}
+}
+
+// requestConfirmation asks for a status while a sent publication is unconfirmed. PostgreSQL sends none by itself while it has more to apply.
+func (t *stream) requestConfirmation() error {
+	if t.confirmedTimestamp >= t.decoder.awaitedTimestamp {
+		t.confirmationRequestTime = t.lastPollTime
+	}
+	if t.lastPollTime.Sub(t.confirmationRequestTime) < confirmationRequestInterval {
+		return nil
+	}
+	t.confirmationRequestTime = t.lastPollTime
+	t.sendKeepalive(true)
+	_, err := t.connection.FlushWithin(0)
+	return err
 }
 
 // checkTimeout asks a silent client for a reply after half of the timeout, as PostgreSQL does.
