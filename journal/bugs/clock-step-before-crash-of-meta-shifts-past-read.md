@@ -12,5 +12,5 @@
   one call, or up to 2 s without meta. A read of a time after an election waits until 2 s after it. A report refuses all times from its step to its arrival, up to 30 s.
 - **Open:** A time from outside the cluster, during a step that no process of the cluster has read. Every process then has the same inputs as without the step, where the read must succeed
   with the later commit, so no fix that reads the clock is possible. A notification from the kernel would reach only running processes, without the size of the step.
-  Of a downtime that a step back hides, only the last minute is refused. A restore that starts within a second of the election can precede the reports.
   `clock_step_before_crash_of_meta_shifts_past_read.py` in testing/knownbugs is the expected failure.
+  A step back during a long downtime is [another bug](clock-step-during-long-downtime-shifts-past-read.md).

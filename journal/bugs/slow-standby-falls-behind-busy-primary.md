@@ -7,5 +7,7 @@
   With 3 s for each request, the lag after each of six commits was 0.4 to 1.5 s.
 - **Rejected:** Asking the primary to stop archiving at the start of a promotion. It would lose the primary's backlog, and end the archive even if the standby then meets damage.
 - **Test:** `TestSlowStandbyKeepsUpWithABusyPrimary`.
-- **Cost:** Up to four more reads of missing files for each second that a request takes. A limit on throughput remains: by calculation about 1.3 MiB a second with 3 s for each request, or 64 files in three requests.
+- **Cost:** Up to four more reads of missing files for each second that a request takes.
+- **Open:** A limit on throughput remains: by calculation about 1.3 MiB a second with 3 s for each request, or 64 files in three requests.
   Beside a primary that exceeds it, `admin promote` ends only once the clients have left that primary.
+  `slow_standby_falls_behind_busy_primary.py` in testing/knownbugs is the expected failure.
