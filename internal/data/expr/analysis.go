@@ -66,6 +66,14 @@ func IsVolatileFunction(name string) bool {
 	return slices.ContainsFunc(builtins[name], func(overload *function) bool { return overload.volatility == volatile })
 }
 
+// IsVolatileBeyondClock reports whether root calls a volatile function other than clock_timestamp.
+func IsVolatileBeyondClock(root Expr) bool {
+	return containsNode(root, func(node Expr) bool {
+		call, isCall := node.(*Call)
+		return isCall && call.function.volatility == volatile && call.function.name != "clock_timestamp"
+	})
+}
+
 // ReadsSetting reports whether root calls current_setting.
 func ReadsSetting(root Expr) bool { return containsCall(root, "current_setting") }
 

@@ -138,7 +138,7 @@ func (b *binder) bindFullJoinInput(s, outer *scope, input fullJoinInput, node *p
 	if err != nil {
 		return nil, err
 	}
-	if shared := s.derivedTables[input].shared; shared != nil && shared.Query.ContainsExpression(expr.IsVolatile) {
+	if shared := s.derivedTables[input].shared; shared != nil && needsOwnExecution(shared.Query) {
 		b.volatileJoinInputs = append(b.volatileJoinInputs, shared)
 	}
 	s.block.Relations = append(s.block.Relations, &logical.Relation{Query: use.query})

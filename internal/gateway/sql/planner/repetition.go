@@ -20,9 +20,14 @@ func canRepeat(query *logical.Query) bool {
 
 func repeatVolatileRelations(query *logical.Query) { query.IsRepeated = canRepeat(query) }
 
+// needsOwnExecution reports whether executions with equal outer values must not share the rows of query.
+func needsOwnExecution(query *logical.Query) bool {
+	return query.ContainsExpression(expr.IsVolatile) && query.IsVolatileBeyondClockConditions()
+}
+
 // addPendingShared follows the creation of r.shared.
 func (b *binder) addPendingShared(r *reusableQuery) {
-	if !r.shared.Inputs.IsEmpty() && r.shared.Query.ContainsExpression(expr.IsVolatile) {
+	if !r.shared.Inputs.IsEmpty() && needsOwnExecution(r.shared.Query) {
 		b.pendingShared = append(b.pendingShared, r)
 		// In a recursive query it would apply to each iteration.
 		r.shared.Query.IsRepeated = r.shared.Iteration == nil

@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -31,14 +32,22 @@ func TestOnlyARepeatableHashTableMayBeRebuilt(t *testing.T) {
 		"SELECT id FROM orders ORDER BY random() LIMIT 20":                    false,
 		"SELECT id FROM orders WHERE id > $1 AND customer_id > $1 LIMIT 20":   false,
 	} {
-		statement, err := buildStatement(loadCatalog(t), "SELECT FROM customers c WHERE NOT EXISTS (SELECT FROM ("+sample+") s WHERE s.id + 1 > c.id)")
-		require.NoError(t, err, sample)
-		join := findStep(statement.Plan.Steps, func(step plan.Step) bool {
-			_, isJoin := step.(*plan.HashJoin)
-			return isJoin
-		})
-		require.NotNil(t, join, sample)
-		assert.Equal(t, expected, join.(*plan.HashJoin).MayRebuild, sample)
+		existenceTest := "EXISTS (SELECT FROM (" + sample + ") s WHERE s.id + 1 > c.id)"
+		queries := []string{"SELECT FROM customers c WHERE NOT " + existenceTest}
+		// In the select list a volatile sample runs for each row, without a hash table.
+		if !strings.Contains(sample, "random()") {
+			queries = append(queries, "SELECT "+existenceTest+" FROM customers c")
+		}
+		for _, query := range queries {
+			statement, err := buildStatement(loadCatalog(t), query)
+			require.NoError(t, err, query)
+			join := findStep(statement.Plan.Steps, func(step plan.Step) bool {
+				_, isJoin := step.(*plan.HashJoin)
+				return isJoin
+			})
+			require.NotNil(t, join, query)
+			assert.Equal(t, expected, join.(*plan.HashJoin).MayRebuild, query)
+		}
 	}
 }
 
@@ -52,6 +61,48 @@ func TestOuterColumnBoundsTheScanOfARepeatedSource(t *testing.T) {
 			return isFilter && strings.Contains(filter.Predicate.String(), "customer_id")
 		}), item)
 	}
+}
+
+func TestClockConditionOfARepeatedSourceLeavesItsIndexUsable(t *testing.T) {
+	const source = "(SELECT * FROM orders WHERE status < clock_timestamp()::text) s"
+	for _, query := range []string{
+		"SELECT x.* FROM users u, LATERAL (SELECT DISTINCT s.id FROM " + source + " JOIN customers c ON c.id = s.seller_id WHERE c.email = u.email) x WHERE u.id = 1",
+		"SELECT c.id IN (SELECT seller_id FROM " + source + " WHERE s.id <> c.id) FROM customers c WHERE c.id = 1",
+	} {
+		statement, err := buildStatement(loadCatalog(t), query)
+		require.NoError(t, err, query)
+		assert.NotNil(t, findStep(statement.Plan.Steps, func(step plan.Step) bool {
+			scan, isScan := step.(*plan.Lookup)
+			return isScan && scan.IndexName == "orders_by_seller"
+		}), query)
+	}
+}
+
+func TestEqualOuterValuesShareAQueryWithAClockCondition(t *testing.T) {
+	for _, query := range []string{
+		"SELECT nullif(u.id, 0) NOT IN (SELECT customer_id FROM orders WHERE seller_id = u.team_id AND %s) FROM users u",
+		"SELECT (WITH w AS (SELECT id FROM orders WHERE seller_id = u.team_id AND %s) SELECT count(*) FROM w a JOIN w b ON a.id < b.id) FROM users u",
+		"SELECT (SELECT max(o.id + u.id) FROM (SELECT id FROM orders WHERE %s) o FULL JOIN customers USING (id)) FROM users u",
+	} {
+		for condition, expected := range map[string]bool{"created_at < clock_timestamp()": true, "random() < 0.5": false} {
+			text := fmt.Sprintf(query, condition)
+			statement, err := buildStatement(loadCatalog(t), text)
+			require.NoError(t, err, text)
+			assert.Equal(t, expected, findStep(statement.Plan.Steps, func(step plan.Step) bool {
+				scan, isShared := step.(*plan.SharedScan)
+				return isShared && scan.Source.Execution == nil
+			}) != nil, text)
+		}
+	}
+}
+
+func TestLeftJoinWithAVolatileTermOnThePreservedSideCanBecomeInner(t *testing.T) {
+	statement, err := buildStatement(loadCatalog(t), "SELECT o.id FROM customers c LEFT JOIN orders o ON o.seller_id = c.id AND random() < c.id WHERE o.id = 7")
+	require.NoError(t, err)
+	assert.Nil(t, findStep(statement.Plan.Steps, func(step plan.Step) bool {
+		nested, isNested := step.(*plan.Nested)
+		return isNested && nested.Kind == plan.Left
+	}))
 }
 
 func TestAggregateThatCanFailMayPrecedeItsLeftJoin(t *testing.T) {

@@ -67,6 +67,15 @@ SELECT count(*) OVER (ORDER BY nextval('rp_calls') RANGE BETWEEN 1 PRECEDING AND
 SELECT rank() OVER (ORDER BY rank() OVER () + random()) FROM rp_items;
 SELECT nextval('rp_calls');
 
+-- Conditions on the clock, and volatile terms of ON that read the preserved side.
+SELECT id, kind NOT IN (SELECT nullif(b.id, 3) FROM rp_items b WHERE b.kind = a.kind AND clock_timestamp() > '2001-01-01') FROM rp_items a ORDER BY id;
+SELECT a.id, x.id FROM rp_items a, LATERAL (SELECT DISTINCT c.id FROM (SELECT * FROM rp_items WHERE clock_timestamp() > '2001-01-01') b JOIN rp_items c USING (kind) WHERE c.id < a.id) x ORDER BY 1, 2;
+SELECT count(*) FROM rp_items a LEFT JOIN rp_items b ON b.id = 1 AND (nextval('rp_calls') + a.id * 0) % 2 = 0 WHERE b.kind > 0;
+SELECT count(*) FROM rp_items a LEFT JOIN rp_items b ON b.id = 1 AND (nextval('rp_calls') + a.id * 0) % 2 = 0 WHERE b.id IS NULL;
+SELECT count(*) FROM rp_items a CROSS JOIN (SELECT 2 n) d LEFT JOIN rp_items b ON b.id = 1 AND nextval('rp_calls') % n = 0 WHERE b.kind > 0;
+SELECT count(*) FROM rp_items a CROSS JOIN (VALUES (2)) d (n) LEFT JOIN rp_items b ON b.id = 1 AND nextval('rp_calls') % n = 0 WHERE b.kind > 0;
+SELECT nextval('rp_calls');
+
 -- A shared query runs again for equal outer values.
 SELECT (WITH a AS (SELECT n, kind FROM rp_call) SELECT max(a.n) FROM a JOIN a b USING (n)) FROM rp_items ORDER BY id;
 SELECT (WITH RECURSIVE r (n, depth) AS (SELECT nextval('rp_calls'), 1 UNION ALL SELECT nextval('rp_calls'), depth + 1 FROM r WHERE depth < kind) SELECT sum(n) FROM r) FROM rp_items ORDER BY id;

@@ -232,6 +232,17 @@ func (r *Relation) IsVolatile() bool { return r.ContainsExpression(isVolatileExp
 // IsVolatile reports whether q or a query nested in it has a volatile expression.
 func (q *Query) IsVolatile() bool { return q.ContainsExpression(isVolatileExpression) }
 
+// IsVolatileBeyondClockConditions reports whether q has something volatile other than clock_timestamp in the Conditions of q
+// and of its nested queries. One evaluation of those can serve several rows.
+func (q *Query) IsVolatileBeyondClockConditions() bool {
+	rest := *q
+	rest.Conditions, rest.Relations = nil, nil
+	return rest.IsVolatile() || slices.ContainsFunc(q.Conditions, func(c expr.Expr) bool { return hasSideEffect(c) || expr.IsVolatileBeyondClock(c) }) ||
+		slices.ContainsFunc(q.Relations, func(r *Relation) bool {
+			return r.IsVolatile() && (r.Query == nil || r.Query.IsVolatileBeyondClockConditions())
+		})
+}
+
 // SideEffect marks an expression node from outside package expr that is volatile.
 type SideEffect interface{ HasSideEffect() }
 
@@ -241,11 +252,14 @@ func IsVolatile(expressions ...expr.Expr) bool {
 }
 
 func isVolatileExpression(expression expr.Expr) bool {
-	hasSideEffect := false
+	return hasSideEffect(expression) || expr.IsVolatile(expression)
+}
+
+func hasSideEffect(expression expr.Expr) (isFound bool) {
 	expr.Walk(expression, func(node expr.Expr) bool {
 		_, isMarked := node.(SideEffect)
-		hasSideEffect = hasSideEffect || isMarked
-		return !hasSideEffect
+		isFound = isFound || isMarked
+		return !isFound
 	})
-	return hasSideEffect || expr.IsVolatile(expression)
+	return isFound
 }

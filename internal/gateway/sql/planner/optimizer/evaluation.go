@@ -66,10 +66,20 @@ func hasVolatileExpression(query *logical.Query) bool {
 // hasVolatileRows reports whether child evaluates something volatile for each of its rows. As in PostgreSQL, an
 // expression subquery that only locks runs for the rows that parent selects instead, unless parent merges rows.
 func hasVolatileRows(parent, child *logical.Query) bool {
+	if mergesClockConditions(parent, child) {
+		return false
+	}
 	mergesRows := parent.IsGrouped || len(parent.DistinctKeys) > 0
 	return child.IsRepeated || hasVolatileExpression(child) || slices.ContainsFunc(child.Relations, func(relation *logical.Relation) bool {
 		return isVolatilePerRow(relation) && (mergesRows || !isExpressionSubquery(relation) || relation.ContainsExpression(expr.IsVolatile))
 	})
+}
+
+// mergesClockConditions reports whether parent may take over the conditions of child that read the clock, which are all that is
+// volatile in child. Otherwise each execution would scan child, since the conditions of joins do not enter a volatile query.
+func mergesClockConditions(parent, child *logical.Query) bool {
+	return (parent.IsRepeated || child.IsRepeated) && !child.IsVolatileBeyondClockConditions() &&
+		!slices.ContainsFunc(child.Relations, (*logical.Relation).IsVolatile)
 }
 
 // canPrecedeVolatileSlots reports whether condition may filter the rows of the volatile query of node before that locks
@@ -117,14 +127,16 @@ func (g *joinGraph) postponeVolatileReaders() {
 	}
 }
 
-// hasVolatileJoinCondition reports whether the ON clause of a left join has a volatile term that does not read the nullable
-// side. As in PostgreSQL, such a term belongs to each pair of rows.
-func hasVolatileJoinCondition(relation *logical.Relation) bool {
+// hasVolatileJoinCondition reports whether the ON clause of a left join has a volatile term that reads neither the nullable
+// side nor one of others that can have several rows. As in PostgreSQL, such a term belongs to each pair of rows.
+func hasVolatileJoinCondition(relation *logical.Relation, others ...*logical.Relation) bool {
 	return relation.Join == plan.Left && slices.ContainsFunc(relation.Query.Conditions, func(condition expr.Expr) bool {
-		return expr.IsVolatile(condition) && !slices.ContainsFunc(relation.Query.Relations, func(inner *logical.Relation) bool {
-			_, outputs := inner.GetSlots()
-			return !isExpressionSubquery(inner) && logical.GetInputSlots(condition).Intersects(outputs)
-		})
+		isRead := func(item *logical.Relation) bool {
+			_, outputs := item.GetSlots()
+			return !isExpressionSubquery(item) && logical.GetInputSlots(condition).Intersects(outputs)
+		}
+		return expr.IsVolatile(condition) && !slices.ContainsFunc(relation.Query.Relations, isRead) &&
+			!slices.ContainsFunc(others, func(other *logical.Relation) bool { return isRead(other) && !isDetermined(other, nil, nil) })
 	})
 }
 

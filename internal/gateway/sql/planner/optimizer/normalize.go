@@ -126,7 +126,7 @@ func (o *optimizer) rewriteRelation(query *logical.Query, index int) bool {
 			relation.Join = plan.Inner
 			return true
 		}
-	case relation.Join == plan.Left && !hasVolatileJoinCondition(relation):
+	case relation.Join == plan.Left && !hasVolatileJoinCondition(relation, query.Relations[:index]...):
 		if _, outputs := relation.GetSlots(); o.dropsNullRow(query, outputs) {
 			relation.Join = plan.Inner
 			return true
