@@ -30,7 +30,7 @@ func RedefineForTypeChange(ctx *expr.Context, definition catalog.Definition, tab
 			cast.node.Node, removed = cast.syntax.Arg.Node, append(removed, cast)
 		}
 	}
-	if len(removed) > 0 && convertForTypeChange(ctx, simplified, table, next) == nil {
+	if len(removed) > 0 && convertForTypeChange(ctx, simplified, table, next, false) == nil {
 		for _, cast := range removed {
 			cast.restore(next)
 		}
@@ -44,7 +44,7 @@ func RedefineForTypeChange(ctx *expr.Context, definition catalog.Definition, tab
 			cast.syntax.TypeName.Typmods = nil
 		}
 	}
-	if err := convertForTypeChange(ctx, root, table, next); err != nil {
+	if err := convertForTypeChange(ctx, root, table, next, isIndex); err != nil {
 		return err
 	}
 	return define(root)
@@ -53,14 +53,14 @@ func RedefineForTypeChange(ctx *expr.Context, definition catalog.Definition, tab
 // convertForTypeChange rewrites root, an expression of table, for next. A definition stores no type for a
 // quoted literal, so next may read one differently. Time literals are written as the session prints their values, so that the new type
 // reads them as a cast converts the rows. A literal whose meaning would still change keeps its type, or fails the statement.
-func convertForTypeChange(ctx *expr.Context, root *pg.Node, table, next *catalog.Table) error {
+func convertForTypeChange(ctx *expr.Context, root *pg.Node, table, next *catalog.Table, keepsQueryMatch bool) error {
 	previous, err := findTypes(root, table)
 	if err == nil {
 		err = previous.assignedTypes.resolveTimes(ctx, func(literal types.Datum, target types.Type) bool {
 			return target.Element().IsDateTime() && !readsClock(literal, target)
 		})
 	}
-	change := typeChange{ctx: ctx, root: root, isWritten: map[*pg.Node]bool{}}
+	change := typeChange{ctx: ctx, root: root, keepsQueryMatch: keepsQueryMatch, isWritten: map[*pg.Node]bool{}}
 	for hasChanged := true; hasChanged && err == nil; {
 		if change.previous, err = findTypes(root, table); err != nil {
 			break

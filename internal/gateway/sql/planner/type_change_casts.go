@@ -21,6 +21,8 @@ type typeChange struct {
 	previous, current *binder
 	// isWritten has the casts that the change has added, and their operands. Neither is cast again.
 	isWritten map[*pg.Node]bool
+	// keepsQueryMatch omits the cast of a text that becomes a char(n) beside a literal, with which queries would no longer match an index.
+	keepsQueryMatch bool
 }
 
 // implicitCast is the conversion of an operand before the change.

@@ -114,6 +114,10 @@ func (c *typeChange) listComparisonCasts(node *pg.Node) (casts []implicitCast) {
 				other.oldType = types.Text
 			}
 			target, isNeeded := findComparisonCast(own, other)
+			if own.oldType == types.Text && own.newType.Kind == types.KindBpchar && other.oldType == types.Unknown && !own.isArray && !c.keepsQueryMatch {
+				// The literal stays a text, so a later change to varchar does not ignore trailing spaces.
+				target, isNeeded = types.Text, true
+			}
 			if own.isArray {
 				target = target.Array()
 			}

@@ -353,6 +353,18 @@ INSERT INTO literals VALUES (5000000000), (2), (2.1), (0.1)
 INSERT INTO literals VALUES (0.1)
 DROP TABLE literals
 
+-- A literal that was a text does not get the padding of a later char(n).
+CREATE TABLE literals (value text CHECK (value <> 'a') CHECK ('b' <> value::text)); CREATE UNIQUE INDEX ON literals ((value::text = 'c'))
+ALTER TABLE literals ALTER value TYPE char(3)
+INSERT INTO literals VALUES ('a ')
+ALTER TABLE literals ALTER value TYPE varchar(5)
+INSERT INTO literals VALUES ('a '), ('c')
+INSERT INTO literals VALUES ('c ')
+DELETE FROM literals
+INSERT INTO literals VALUES ('b ')
+INSERT INTO literals VALUES ('c ')
+DROP TABLE literals
+
 -- A written cast that changes values is kept.
 CREATE TABLE literals (value numeric(8, 2) CHECK (value::numeric % 2 <> 1)); ALTER TABLE literals ALTER value TYPE double precision
 INSERT INTO literals VALUES (3)
