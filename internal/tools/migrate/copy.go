@@ -39,9 +39,9 @@ func (s *session) copyTables(ctx context.Context) (err error) {
 		tables = []*table{t}
 		source, err = s.lockTable(ctx, t)
 	} else if isResumed {
-		source, err = s.createTemporarySlot(ctx)
+		source, err = s.createTemporarySlot(ctx, tables)
 	} else {
-		source, err = s.createMainSlot(ctx)
+		source, err = s.createMainSlot(ctx, tables)
 	}
 	defer source.close(ctx)
 	if err != nil {
@@ -68,14 +68,14 @@ func (s *session) copyTables(ctx context.Context) (err error) {
 	return s.setPhase(ctx, phaseAligning)
 }
 
-func (s *session) createTemporarySlot(ctx context.Context) (*snapshot, error) {
+func (s *session) createTemporarySlot(ctx context.Context, tables []*table) (*snapshot, error) {
 	if _, err := s.checkSlot(ctx); err != nil {
 		return nil, err
 	}
-	return s.createSlot(ctx, "")
+	return s.createSlot(ctx, "", tables)
 }
 
-func (s *session) createMainSlot(ctx context.Context) (*snapshot, error) {
+func (s *session) createMainSlot(ctx context.Context, tables []*table) (*snapshot, error) {
 	if err := s.dropPublication(ctx); err != nil {
 		return nil, err
 	}
@@ -86,7 +86,7 @@ func (s *session) createMainSlot(ctx context.Context) (*snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	source, err := s.createSlot(ctx, s.state.name)
+	source, err := s.createSlot(ctx, s.state.name, tables)
 	if err != nil {
 		return nil, err
 	}
@@ -152,9 +152,8 @@ func (c *copier) importRows(ctx context.Context, t *table) (rowCount int64, err 
 	var sample bytes.Buffer
 	input := importer.Input{Fingerprint: c.snapshot.position.String(), GetSample: sample.Bytes}
 	blockFraction := min(sampleBytes*sampleRowInterval/float64(scan.sizeBytes), 1)
-	for _, query := range scan.leafQueries {
-		sampledCount, err := c.snapshot.copyRows(ctx, lineWriter{&sample},
-			fmt.Sprintf("%s TABLESAMPLE SYSTEM (%g) WHERE random() * %d < 1", query, 100*blockFraction, sampleRowInterval))
+	for _, name := range scan.leafNames {
+		sampledCount, err := c.snapshot.copyRows(ctx, lineWriter{&sample}, c.snapshot.formatSampleQuery(t, name, blockFraction))
 		if err != nil {
 			return 0, err
 		}

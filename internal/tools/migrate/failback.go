@@ -33,7 +33,10 @@ func (s *session) canFailBackUnlogged(ctx context.Context, t *table, columnNames
 	if problem, err := s.findFailbackProblem(ctx, t, columnNames); problem != "" || t.hasGeneratedColumn(columnNames) || err != nil {
 		return false, err
 	}
-	return queryValue[bool](ctx, s.source, `SELECT NOT EXISTS (SELECT FROM pg_class WHERE oid = ANY ($1) AND relkind = 'f') AND NOT EXISTS (SELECT FROM `+t.Name+")", t.listMemberOIDs())
+	if isForeign, err := queryValue[bool](ctx, s.source, "SELECT EXISTS (SELECT FROM pg_class WHERE oid = ANY ($1) AND relkind = 'f')", t.listMemberOIDs()); isForeign || err != nil {
+		return false, err
+	}
+	return queryTableValue[bool](ctx, s.source, t.Name, "boolean", "SELECT NOT EXISTS (SELECT FROM "+t.Name+")")
 }
 
 // formatFailbackPublication returns the statements that publish the migrated tables in the target.

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgerrcode"
+
+	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 )
 
 // dropStatementQuery takes the name of the fence, and an expression for its owner. It gives the statement that drops the fence and restores
@@ -54,19 +56,27 @@ const (
 		CREATE PROCEDURE %[1]s_triggers.drop_triggers() LANGUAGE plpgsql AS ` + dropTriggersBlock
 )
 
-// fenceTriggersQuery takes the names of tables, that of the fence, and that of the failback. It gives the statements that create the triggers.
+// fenceTriggersQuery takes the names of tables, that of the fence, and that of the failback. It gives the statements that create the triggers,
+// each with the role that must run it, if any. A row trigger's creation evaluates the user-defined functions in partition keys.
 // A subscription fires no statement trigger but that of TRUNCATE, and a new partition inherits only row triggers. Those are slow, so they
 // fire in a subscription only if another than the failback writes the table.
 const fenceTriggersQuery = `WITH members AS (
 		SELECT root, c.oid::regclass AS name, relkind, bool_or(EXISTS (
 			SELECT FROM pg_subscription_rel JOIN pg_subscription s ON s.oid = srsubid WHERE srrelid = c.oid AND subname <> $3)) OVER (PARTITION BY root) AS is_subscribed
 		FROM unnest($1::text[]::regclass[]) root, LATERAL (SELECT root UNION SELECT relid FROM pg_partition_tree(root)) tree (id) JOIN pg_class c ON c.oid = id)
-	SELECT format(template, $2::text, name) FROM members, LATERAL (VALUES
+	SELECT ARRAY[format(template, $2::text, name), coalesce((SELECT relowner::regrole::text FROM pg_class c JOIN pg_roles r ON r.oid = relowner
+		WHERE rank = 3 AND c.oid = root AND NOT rolsuper AND current_setting('is_superuser')::boolean
+			AND EXISTS (SELECT FROM pg_partition_tree(root) JOIN pg_partitioned_table ON partrelid = relid WHERE partexprs::text ~ ':(op)?funcid \d{5}')), '')]
+	FROM members, LATERAL (VALUES
 		(1, relkind <> 'f', 'CREATE TRIGGER %1$s BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %2$s EXECUTE FUNCTION %1$s.refuse_write()'),
 		(2, relkind <> 'f', 'ALTER TABLE ONLY %2$s ENABLE ALWAYS TRIGGER %1$s'),
 		(3, name = root AND (relkind = 'p' OR is_subscribed), 'CREATE TRIGGER %1$s_row AFTER INSERT OR UPDATE OR DELETE ON %2$s FOR EACH ROW EXECUTE FUNCTION %1$s.refuse_write()'),
 		(4, is_subscribed, 'ALTER TABLE ONLY %2$s ENABLE ALWAYS TRIGGER %1$s_row')) statements (rank, is_needed, template)
 	WHERE is_needed ORDER BY rank, name`
+
+// createTriggerAsOwner takes the arguments of runAsOwnerStatements, whose schema is the fence.
+const createTriggerAsOwner = `GRANT USAGE ON SCHEMA %[1]s TO %[3]s; GRANT EXECUTE ON FUNCTION %[1]s.refuse_write TO %[3]s; ` + runAsOwnerStatements + `;
+	DROP FUNCTION %[1]s.run CASCADE; REVOKE ALL ON SCHEMA %[1]s FROM %[3]s; REVOKE ALL ON FUNCTION %[1]s.refuse_write FROM %[3]s`
 
 // getFenceName names the schema and the triggers that make the source refuse writes to the migrated tables. objects.sql ignores them.
 func (s *session) getFenceName() string {
@@ -131,9 +141,17 @@ func (s *session) createFence(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	statements, err := queryValues[string](ctx, s.source, fenceTriggersQuery, s.listCreatedTableNames(), s.getFenceName(), s.getFailbackName())
+	triggers, err := queryValues[[]string](ctx, s.source, fenceTriggersQuery, s.listCreatedTableNames(), s.getFenceName(), s.getFailbackName())
 	if err != nil {
 		return err
+	}
+	var statements []string
+	for _, trigger := range triggers {
+		statement, owner := trigger[0], trigger[1]
+		if owner != "" {
+			statement = fmt.Sprintf(createTriggerAsOwner, s.getFenceName(), sqlclient.QuoteText(statement+"; SELECT true"), owner)
+		}
+		statements = append(statements, statement)
 	}
 	if isLarge, err := queryValue[bool](ctx, s.source, isLargeFenceQuery, len(statements)); err != nil {
 		return err

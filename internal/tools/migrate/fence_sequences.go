@@ -70,9 +70,10 @@ const (
 			'HasEventTrigger', EXISTS (SELECT FROM pg_event_trigger WHERE NOT starts_with(evtname, $2)), 'HasColumn', EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND (
 				classid = 'pg_attrdef'::regclass AND refobjid = seqrelid OR classid = refclassid AND objid = seqrelid AND deptype IN ('a', 'i'))))
 		FROM pg_sequence JOIN pg_type ON pg_type.oid = seqtypid WHERE seqrelid = $1::text::regclass`
-	// usedValueTemplateQuery takes a sequence, and min or max. If the source has an event trigger, it gives a query for that value of the
-	// sequence's unique column between two bounds.
-	usedValueTemplateQuery = `SELECT format('SELECT %s(%I)::bigint FROM %s WHERE %2$I BETWEEN $1::bigint AND $2::bigint', $2::text, attname, attrelid::regclass)
+	// usedValueTemplateQuery takes a sequence, min or max, the name of the fence, and two bounds. If the source has an event trigger, it gives
+	// the table of the sequence's unique column, and a query for that value of the column between the bounds.
+	usedValueTemplateQuery = `SELECT ARRAY[attrelid::regclass::text,
+			format('SELECT %s(%I)::bigint FROM %s WHERE %2$I BETWEEN %4$L::bigint AND %5$L::bigint', $2::text, attname, attrelid::regclass, $4::bigint, $5::bigint)]
 		FROM pg_depend JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
 		WHERE classid = 'pg_class'::regclass AND refclassid = classid AND objid = $1::text::regclass AND atttypid = ANY ('{int2, int4, int8}'::regtype[])
 			AND EXISTS (SELECT FROM pg_index WHERE indrelid = attrelid AND indkey[0] = attnum AND indisunique)
@@ -176,8 +177,7 @@ func (s *session) fenceSequences(ctx context.Context) error {
 		return err
 	}
 	setRole, createRestoration := "", createDropProcedure
-	isSuperuser := s.source.PgConn().ParameterStatus("is_superuser") == "on"
-	if isSuperuser {
+	if isSuperuser(s.source) {
 		setRole, createRestoration = useBootstrapRole, createRestoringTriggers
 	}
 	statements := setRole + formatCreateSchema(fenceName) + fmt.Sprintf(createSequenceFence+createRestoration, fenceName, s.getFenceName()) + ";" +
@@ -189,7 +189,7 @@ func (s *session) fenceSequences(ctx context.Context) error {
 		if err := executeStatement(ctx, s.source, statements); err != nil {
 			return err
 		}
-		if !isSuperuser {
+		if !isSuperuser(s.source) {
 			if err := s.executeGeneratedStatements(ctx, moveFenceFunctionQuery, fenceName, s.getFenceName()); err != nil {
 				return err
 			}
@@ -282,15 +282,15 @@ func (s *session) fenceSequence(ctx context.Context, sourceName, targetName stri
 
 // skipUsedValues advances the state of a needed sequence past the keys that an event trigger has taken from it under the fence of an earlier migration.
 func (s *session) skipUsedValues(ctx context.Context, name string, state sequenceValue) (sequenceValue, error) {
-	function, bounds := "max", []any{state.lastValue, state.lastValue / 2}
+	function, bounds := "max", []int64{state.lastValue, state.lastValue / 2}
 	if state.lastValue > 0 {
-		function, bounds = "min", []any{state.lastValue / 2, state.lastValue}
+		function, bounds = "min", []int64{state.lastValue / 2, state.lastValue}
 	}
-	queries, err := queryValues[string](ctx, s.source, usedValueTemplateQuery, name, function, s.getSequenceFenceName())
+	queries, err := queryValues[[]string](ctx, s.source, usedValueTemplateQuery, name, function, s.getSequenceFenceName(), bounds[0], bounds[1])
 	if state.isCalled || len(queries) == 0 {
 		return state, err
 	}
-	usedValue, err := queryValue[*int64](ctx, s.source, queries[0], bounds...)
+	usedValue, err := queryTableValue[*int64](ctx, s.source, queries[0][0], "bigint", queries[0][1])
 	if usedValue != nil {
 		state = sequenceValue{*usedValue, true}
 	}

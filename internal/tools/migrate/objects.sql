@@ -55,7 +55,7 @@ WITH schemas AS (
 			FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = r.oid AND attnum > 0 AND NOT attisdropped),
 		'Members', (SELECT json_agg(json_build_object(
 				'OID', m.oid::bigint, 'Name', m.oid::regclass, 'IsLeaf', m.relkind <> 'p', 'IsUnlogged', m.relpersistence = 'u' OR m.relkind = 'f',
-				'Condition', pg_get_partition_constraintdef(m.oid), 'Filenode', m.relfilenode::bigint,
+				'Condition', CASE WHEN NOT has_key_function THEN pg_get_partition_constraintdef(m.oid) END, 'HasKeyFunction', has_key_function, 'Filenode', m.relfilenode::bigint,
 				'HasCollatedBounds', EXISTS (SELECT FROM pg_partition_ancestors(m.oid) JOIN pg_partitioned_table ON partrelid = relid AND relid <> m.oid
 					JOIN pg_collation c ON c.oid = ANY (partcollation)
 					WHERE NOT collisdeterministic OR partstrat = 'r' AND (getdatabaseencoding() NOT IN ('UTF8', 'SQL_ASCII', 'LATIN1')
@@ -68,6 +68,9 @@ WITH schemas AS (
 				'NeedsFullIdentity', m.relreplident <> 'f' AND (identity.column_names = key.column_names) IS NOT TRUE
 			) ORDER BY m.oid <> r.oid, m.oid)
 			FROM (SELECT r.oid UNION SELECT relid FROM pg_partition_tree(r.oid)) tree JOIN pg_class m USING (oid)
+			-- Only the built-in functions have OIDs below 10000.
+			CROSS JOIN LATERAL (SELECT EXISTS (SELECT FROM pg_partition_ancestors(m.oid) JOIN pg_partitioned_table ON partrelid = relid AND relid <> m.oid
+				WHERE partexprs::text ~ ':(op)?funcid \d{5}')) partition_keys (has_key_function)
 			LEFT JOIN LATERAL (SELECT i.relname, column_names FROM indexes JOIN pg_class i ON i.oid = indexrelid
 				WHERE indrelid = m.oid AND indimmediate AND (indisreplident OR indisprimary AND m.relreplident = 'd') LIMIT 1) identity ON true)
 	) AS definition

@@ -103,8 +103,7 @@ func (s *session) replaceRows(ctx context.Context, t *table, acceptsAnyDifferenc
 	}
 	var definitions, values []string
 	for index, c := range t.Columns {
-		typeName := t.SourceColumns[slices.IndexFunc(t.SourceColumns, func(other sourceColumn) bool { return other.Name == c.Name })].Type
-		definitions, values = append(definitions, fmt.Sprintf("c%d text", index)), append(values, fmt.Sprintf("c%d::%s", index, typeName))
+		definitions, values = append(definitions, fmt.Sprintf("c%d text", index)), append(values, fmt.Sprintf("c%d::%s", index, t.getSourceType(c.Name)))
 	}
 	schemaName := s.getFailbackName()
 	stagingName, deletedName, ownRows := schemaName+".target_rows", schemaName+".deleted_rows", t.Name
@@ -129,7 +128,8 @@ func (s *session) replaceRows(ctx context.Context, t *table, acceptsAnyDifferenc
 		if err := executeStatement(ctx, s.source, fmt.Sprintf(runAsOwnerStatements, schemaName, sqlclient.QuoteText(script), owner)); err != nil {
 			return false, err
 		}
-		return queryValue[bool](ctx, s.source, "TABLE "+schemaName+".result")
+		// The owner's code may have put a statistics object on the result.
+		return queryTableValue[bool](ctx, s.source, schemaName+".result", "boolean", "TABLE "+schemaName+".result")
 	}
 	if isReplaced = acceptsAnyDifference; !isReplaced {
 		isReplaced, err = runAsOwner(isEquivalentQuery)

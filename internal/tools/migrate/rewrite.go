@@ -10,7 +10,7 @@ import (
 )
 
 // rewrittenRowQuery takes the name of a member, and then transaction IDs. ALTER COLUMN TYPE gives every row its own.
-const rewrittenRowQuery = "SELECT EXISTS (SELECT FROM (SELECT xmin AS version FROM ONLY %s LIMIT 1000) AS sample WHERE version::text = ANY ($1))"
+const rewrittenRowQuery = "SELECT EXISTS (SELECT FROM (SELECT xmin AS version FROM ONLY %s LIMIT 1000) AS sample WHERE version::text = ANY (%s::text[]))"
 
 // checkRewrite compares a member with its original state. If it has both a new file and a new version of a column, an
 // ALTER COLUMN TYPE may have changed its values, which the source does not publish. VACUUM FULL and TRUNCATE can leave the
@@ -24,7 +24,7 @@ func (s *session) checkRewrite(ctx context.Context, before, after member) (isSus
 	var isRewritten bool
 	err = pgx.BeginFunc(ctx, s.source, func(pgx.Tx) (err error) {
 		if err = executeStatement(ctx, s.source, setLockTimeout); err == nil {
-			isRewritten, err = queryValue[bool](ctx, s.source, fmt.Sprintf(rewrittenRowQuery, after.Name), newVersions)
+			isRewritten, err = queryTableValue[bool](ctx, s.source, after.Name, "boolean", fmt.Sprintf(rewrittenRowQuery, after.Name, "'{"+strings.Join(newVersions, ",")+"}'"))
 		}
 		return err
 	})

@@ -102,6 +102,8 @@ type member struct {
 	HasCollatedBounds bool
 	// HasTextExpression is set if Condition has a function of text, such as lower, whose result can depend on the source's locale.
 	HasTextExpression bool
+	// HasKeyFunction is set if the partition key of an ancestor calls a user-defined function, which the source evaluates to give Condition.
+	HasKeyFunction bool
 	// ColumnNames is in the member's own order.
 	ColumnNames []string
 	// Both change when ALTER COLUMN TYPE rewrites the rows, which the source does not publish.
@@ -208,9 +210,34 @@ func (s *session) listSourceObjects(ctx context.Context) (objects []*object, err
 		if err = executeStatement(ctx, s.source, setLockTimeout); err == nil {
 			objects, err = queryValues[*object](ctx, s.source, objectsQuery)
 		}
+		for _, o := range objects {
+			if err == nil && o.Table != nil {
+				err = s.setConditions(ctx, o.Table)
+			}
+		}
 		return err
 	})
 	return objects, err
+}
+
+// setConditions sets the Condition of each member with HasKeyFunction.
+func (s *session) setConditions(ctx context.Context, t *table) error {
+	var calls []string
+	for _, m := range t.Members {
+		if m.HasKeyFunction {
+			calls = append(calls, fmt.Sprintf("coalesce(pg_get_partition_constraintdef(%d), '')", m.OID))
+		}
+	}
+	if calls == nil {
+		return nil
+	}
+	conditions, err := queryTableValue[[]string](ctx, s.source, t.Name, "text[]", "SELECT ARRAY["+strings.Join(calls, ", ")+"]")
+	for index := 0; len(conditions) > 0; index++ {
+		if t.Members[index].HasKeyFunction {
+			t.Members[index].Condition, conditions = conditions[0], conditions[1:]
+		}
+	}
+	return err
 }
 
 func (s *session) checkSchemaUnchanged(ctx context.Context) error {

@@ -33,15 +33,20 @@ type snapshot struct {
 	connections chan *pgx.Conn
 	// position is set for the snapshot of a slot or a locked table. It has the transactions whose commit records start before that.
 	position pglogrepl.LSN
+	// owners has the roles that read the leaves with these names. The role of the connections reads any other.
+	owners map[string]leafOwner
 }
 
-// openSnapshot runs statement in the transaction of each connection.
-func (o Options) openSnapshot(ctx context.Context, dsn string, settings map[string]string, statement string) (*snapshot, error) {
+// openSnapshot runs statement in the transaction of each connection. tables are those of the source that it can read.
+func (o Options) openSnapshot(ctx context.Context, dsn string, settings map[string]string, statement string, tables []*table) (*snapshot, error) {
 	result := &snapshot{connections: make(chan *pgx.Conn, o.getConnectionCount())}
 	for range cap(result.connections) {
 		connection, err := connect(ctx, dsn, settings)
 		if err == nil {
 			result.connections <- connection
+			result.owners, err = createOwnerFunctions(ctx, connection, tables)
+		}
+		if err == nil {
 			err = executeStatement(ctx, connection, beginSnapshot+"; "+statement+"; SAVEPOINT unlocked")
 		}
 		if err != nil {
@@ -52,12 +57,12 @@ func (o Options) openSnapshot(ctx context.Context, dsn string, settings map[stri
 	return result, nil
 }
 
-func (o Options) importSnapshot(ctx context.Context, name string) (*snapshot, error) {
-	return o.openSnapshot(ctx, o.SourceDSN, sourceSettings, "SET TRANSACTION SNAPSHOT "+sqlclient.QuoteText(name)+"; SELECT")
+func (o Options) importSnapshot(ctx context.Context, name string, tables []*table) (*snapshot, error) {
+	return o.openSnapshot(ctx, o.SourceDSN, sourceSettings, "SET TRANSACTION SNAPSHOT "+sqlclient.QuoteText(name)+"; SELECT", tables)
 }
 
 // createSlot returns the snapshot of a new slot, which is temporary if slotName is empty. It waits for the source's open write transactions.
-func (o Options) createSlot(ctx context.Context, slotName string) (*snapshot, error) {
+func (o Options) createSlot(ctx context.Context, slotName string, tables []*table) (*snapshot, error) {
 	connection, err := o.connectForReplication(ctx)
 	if err != nil {
 		return nil, err
@@ -75,7 +80,7 @@ func (o Options) createSlot(ctx context.Context, slotName string) (*snapshot, er
 	if err != nil {
 		return nil, err
 	}
-	result, err := o.importSnapshot(ctx, slot.SnapshotName)
+	result, err := o.importSnapshot(ctx, slot.SnapshotName, tables)
 	if err == nil {
 		result.position = position
 	}
@@ -106,7 +111,7 @@ func (s *session) lockTable(ctx context.Context, t *table) (*snapshot, error) {
 	}
 	options, lockStatement := s.Options, "; LOCK "+strings.Join(names, ", ")
 	options.ConnectionCount = 1
-	result, err := options.openSnapshot(ctx, s.SourceDSN, sourceSettings, setLockTimeout+lockStatement+" IN ACCESS SHARE MODE")
+	result, err := options.openSnapshot(ctx, s.SourceDSN, sourceSettings, setLockTimeout+lockStatement+" IN ACCESS SHARE MODE", []*table{t})
 	if err != nil {
 		return nil, err
 	}
@@ -129,8 +134,11 @@ func (s *snapshot) close(ctx context.Context) {
 func (s *snapshot) withConnection(ctx context.Context, use func(*pgx.Conn) error) error {
 	connection := <-s.connections
 	defer func() { s.connections <- connection }()
-	err := use(connection)
-	return cmp.Or(err, executeStatement(ctx, connection, "ROLLBACK TO unlocked"))
+	err := cmp.Or(use(connection), executeStatement(ctx, connection, "ROLLBACK TO unlocked"))
+	if len(s.owners) > 0 {
+		return cmp.Or(err, connection.DeallocateAll(ctx))
+	}
+	return err
 }
 
 // copyRows writes the rows of query in COPY's text format, one in each call of Write.
@@ -145,8 +153,8 @@ func (s *snapshot) copyRows(ctx context.Context, output io.Writer, query string)
 
 // tableScan is the way to read a table of the source in parallel.
 type tableScan struct {
-	// leafQueries has a query for each partition, and partQueries one for each interval of a partition's blocks.
-	leafQueries, partQueries []string
+	// leafNames has the partitions with rows, and partQueries a query for each interval of a partition's blocks.
+	leafNames, partQueries []string
 	// sizeBytes includes TOAST.
 	sizeBytes int64
 }
@@ -162,13 +170,12 @@ func (s *snapshot) planScan(ctx context.Context, t *table) (scan tableScan, err 
 		} else if blockCount == 0 {
 			continue
 		}
-		query := fmt.Sprintf("SELECT %s FROM ONLY %s", formatColumnNames(t.Columns, ""), m.Name)
-		scan.leafQueries = append(scan.leafQueries, query)
+		scan.leafNames = append(scan.leafNames, m.Name)
 		scan.sizeBytes += sizeBytes
 		partCount := min(sizeBytes/minPartBytes+1, maxPartCount/int64(len(t.Members))+1, blockCount)
 		for index := range partCount {
 			scan.partQueries = append(scan.partQueries,
-				fmt.Sprintf("%s WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)'", query, blockCount*index/partCount, blockCount*(index+1)/partCount))
+				s.formatLeafQuery(t, m.Name, fmt.Sprintf("WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)'", blockCount*index/partCount, blockCount*(index+1)/partCount)))
 		}
 	}
 	return scan, nil

@@ -121,7 +121,8 @@ func (s *session) dropPublication(ctx context.Context) error {
 	return executeStatement(ctx, s.source, "DROP PUBLICATION IF EXISTS "+s.state.name)
 }
 
-// restoreIdentities follows dropPublication. A table keeps its full identity if another publication may need it.
+// restoreIdentities follows dropPublication. A table keeps its full identity if another publication may need it,
+// or if its index now has an expression, which the source would evaluate before it refuses that identity.
 func (s *session) restoreIdentities(ctx context.Context) (err error) {
 	for _, t := range s.listTables() {
 		for _, m := range t.Members {
@@ -130,7 +131,9 @@ func (s *session) restoreIdentities(ctx context.Context) (err error) {
 			}
 			var names []string
 			names, err = queryValues[string](ctx, s.source, `SELECT oid::regclass::text FROM pg_class WHERE oid = $1 AND relreplident = 'f' AND NOT EXISTS (
-				SELECT FROM pg_publication, pg_get_publication_tables(pubname::text) WHERE relid IN ($1, $2))`, m.OID, t.Members[0].OID)
+				SELECT FROM pg_publication, pg_get_publication_tables(pubname::text) WHERE relid IN ($1, $2)) AND NOT EXISTS (
+				SELECT FROM pg_index JOIN pg_class i ON i.oid = indexrelid
+				WHERE indrelid = $1 AND 'USING INDEX ' || quote_ident(i.relname) = $3 AND coalesce(indexprs, indpred) IS NOT NULL)`, m.OID, t.Members[0].OID, m.Identity)
 			if len(names) > 0 {
 				err = s.setReplicaIdentity(ctx, names[0], m.Identity)
 			}

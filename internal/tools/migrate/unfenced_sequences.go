@@ -19,9 +19,9 @@ const (
 	// ownedSequencesQuery takes the names of sequences, and gives the OID of each, or 0 unless the role owns it.
 	ownedSequencesQuery = `SELECT CASE WHEN pg_has_role(relowner, 'USAGE') THEN c.oid ELSE 0 END
 		FROM unnest($1::text[]) WITH ORDINALITY sequences (name, index) JOIN pg_class c ON c.oid = name::regclass ORDER BY index`
-	// columnValueTemplateQuery takes a sequence, a value, and tables. For each of their columns that uses the sequence, it gives a query whether that may have the value.
-	columnValueTemplateQuery = `SELECT format(CASE WHEN atttypid = ANY ('{int2, int4, int8}'::regtype[]) THEN 'SELECT EXISTS (SELECT FROM %s WHERE %I = %s)' ELSE 'SELECT true' END,
-			attrelid::regclass, attname, $2::bigint)
+	// columnValueTemplateQuery takes a sequence, a value, and tables. For each of their columns that uses the sequence, it gives the table, and a query whether that may have the value.
+	columnValueTemplateQuery = `SELECT ARRAY[attrelid::regclass::text, format(CASE WHEN atttypid = ANY ('{int2, int4, int8}'::regtype[]) THEN 'SELECT EXISTS (SELECT FROM %s WHERE %I = %s)' ELSE 'SELECT true' END,
+			attrelid::regclass, attname, $2::bigint)]
 		FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
 		WHERE pg_has_role(relowner, 'USAGE') AND NOT row_security_active(c.oid)
 			AND EXISTS (SELECT FROM unnest($3::text[]) name WHERE to_regclass(name) = c.oid) AND (attrelid, attnum) IN (
@@ -151,9 +151,9 @@ func (s *session) isValueInColumn(ctx context.Context, q unfencedSequence, table
 		migratedNames := s.listMemberNames()
 		tableNames = slices.DeleteFunc(slices.Clone(tableNames), func(name string) bool { return slices.Contains(migratedNames, name) })
 	}
-	queries, err := queryValues[string](ctx, s.source, columnValueTemplateQuery, q.oid, q.value.lastValue, tableNames)
+	queries, err := queryValues[[]string](ctx, s.source, columnValueTemplateQuery, q.oid, q.value.lastValue, tableNames)
 	for index := 0; index < len(queries) && !isFound && err == nil; index++ {
-		isFound, err = queryValue[bool](ctx, s.source, queries[index])
+		isFound, err = queryTableValue[bool](ctx, s.source, queries[index][0], "boolean", queries[index][1])
 	}
 	return isFound, err
 }

@@ -95,7 +95,7 @@ func (s *session) findDifference(ctx context.Context, tables []*table) (string, 
 }
 
 // openSnapshots opens one of all tables in the source, or of only lockedTable if that is not nil.
-func (s *session) openSnapshots(ctx context.Context, c *comparer, lockedTable *table) error {
+func (s *session) openSnapshots(ctx context.Context, c *comparer, tables []*table, lockedTable *table) error {
 	// The lock keeps Start paused, and excludes another Verify.
 	err := s.waitUntil(ctx, func() (string, error) {
 		if isAcquired, err := s.tryLock(ctx, verifyLock); isAcquired || err != nil {
@@ -116,12 +116,12 @@ func (s *session) openSnapshots(ctx context.Context, c *comparer, lockedTable *t
 		return err
 	}
 	if c.isSynchronized = isRunning && s.state.phase == phaseFollowing; c.isSynchronized {
-		c.source, err = s.pauseAtSnapshot(ctx, lockedTable)
+		c.source, err = s.pauseAtSnapshot(ctx, tables, lockedTable)
 	} else {
-		c.source, err = s.openCurrentSnapshot(ctx, lockedTable)
+		c.source, err = s.openCurrentSnapshot(ctx, tables, lockedTable)
 	}
 	if err == nil {
-		c.target, err = s.openSnapshot(ctx, s.targetDSN, targetSettings, "TABLE ordex_migration.state")
+		c.target, err = s.openSnapshot(ctx, s.targetDSN, targetSettings, "TABLE ordex_migration.state", nil)
 	}
 	// This fails if the lock was lost.
 	return cmp.Or(err, executeStatement(ctx, s.source, releaseLocks))
@@ -140,12 +140,12 @@ func (s *session) waitForReconnection(ctx context.Context) (isRunning bool, err 
 }
 
 // pauseAtSnapshot returns a snapshot of the source once Start has applied exactly its transactions.
-func (s *session) pauseAtSnapshot(ctx context.Context, lockedTable *table) (source *snapshot, err error) {
+func (s *session) pauseAtSnapshot(ctx context.Context, tables []*table, lockedTable *table) (source *snapshot, err error) {
 	err = s.updateLockedState(ctx, func(next *state) (err error) {
 		if lockedTable != nil {
 			source, err = s.lockTable(ctx, lockedTable)
 		} else {
-			source, err = s.createSlot(ctx, "")
+			source, err = s.createSlot(ctx, "", tables)
 		}
 		if err == nil {
 			next.stopPosition = source.position
@@ -165,7 +165,7 @@ func (s *session) pauseAtSnapshot(ctx context.Context, lockedTable *table) (sour
 	return source, err
 }
 
-func (s *session) openCurrentSnapshot(ctx context.Context, lockedTable *table) (*snapshot, error) {
+func (s *session) openCurrentSnapshot(ctx context.Context, tables []*table, lockedTable *table) (*snapshot, error) {
 	hasFailback, err := s.hasFailback(ctx)
 	if hasFailback && s.state.isAfterCutover() {
 		err = s.waitForSubscription(ctx)
@@ -185,14 +185,14 @@ func (s *session) openCurrentSnapshot(ctx context.Context, lockedTable *table) (
 	if err != nil {
 		return nil, err
 	}
-	source, err := s.importSnapshot(ctx, name)
+	source, err := s.importSnapshot(ctx, name, tables)
 	return source, cmp.Or(err, executeStatement(ctx, s.source, "COMMIT"))
 }
 
 // compareTables sets the result of each table, except of those that need another snapshot.
 func (s *session) compareTables(ctx context.Context, tables []*table, lockedTable *table, results []*TableResult) error {
 	c := &comparer{}
-	err := s.openSnapshots(ctx, c, lockedTable)
+	err := s.openSnapshots(ctx, c, tables, lockedTable)
 	defer c.source.close(ctx)
 	defer c.target.close(ctx)
 	if err != nil {
