@@ -227,6 +227,15 @@ func Failback(ctx context.Context, options Options, quietPeriod time.Duration) e
 			return err
 		}
 		isComplete = isComplete || s.state.phase == phaseReturned && (hasFence || hasDetachedTriggers) && !hasFailback
+		if !isComplete && s.state.phase == phaseReturned && !hasFailback {
+			// A slot would show that the subscription is in another database.
+			if hasSlot, err := s.hasFailbackSlot(ctx); err != nil {
+				return err
+			} else if !hasSlot {
+				s.reportProgress("The migration has already failed back, and this source has neither its subscription nor its triggers")
+				return s.reportDeletedRows(ctx)
+			}
+		}
 		if !isComplete && (!hasFailback || !s.state.isAfterCutover()) {
 			return errors.New("the source has no subscription from 'ordex migrate cutover --failback'")
 		}

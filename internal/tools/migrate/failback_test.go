@@ -39,6 +39,15 @@ func TestFailbackResumesAfterDropOfItsSlot(t *testing.T) {
 	f.source.Expect("INSERT INTO items DEFAULT VALUES RETURNING id, (SELECT count(*) FROM pg_subscription)", "2|0\nINSERT 0 1")
 }
 
+func TestCompletedFailbackCanBeRepeated(t *testing.T) {
+	f := newFixture(t, sequenceSchema)
+	f.cutOverWithFailback()
+	require.NoError(t, Failback(f.ctx, f.options, 0))
+	f.source.Expect("INSERT INTO items DEFAULT VALUES RETURNING id", "2\nINSERT 0 1")
+	require.NoError(t, Failback(f.ctx, f.options, 0))
+	f.source.Expect("INSERT INTO items DEFAULT VALUES RETURNING id", "3\nINSERT 0 1")
+}
+
 func TestFailbackFollowsSchemaChangesAndUnusualTables(t *testing.T) {
 	f := newFixture(t, smallSchema+`; CREATE TABLE old_carts (id serial PRIMARY KEY); CREATE UNLOGGED TABLE carts (id int PRIMARY KEY);
 		CREATE UNLOGGED TABLE sessions (id int PRIMARY KEY); INSERT INTO sessions VALUES (1);

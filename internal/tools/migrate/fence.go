@@ -265,5 +265,6 @@ func (s *session) checkCutoverCurrent(ctx context.Context) error {
 		return err
 	}
 	return errors.New("the target has a finished migration, but this source is another database or has been writable since, so Ordex may lack its writes. " +
-		"To migrate it, first drop the schema ordex_migration in Ordex, and the tables that it would replace")
+		"Release 0.4 leaves the source writable, so after its cutover keep using Ordex, and compare with 'ordex migrate verify'. " +
+		"To migrate this source again, first drop the schema ordex_migration in Ordex, and the tables that it would replace")
 }
