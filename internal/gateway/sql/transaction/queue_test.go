@@ -220,17 +220,21 @@ func TestRestartedClaimReleasesTheJobsThatMatchNoLonger(t *testing.T) {
 	c.first.MustRun(`CREATE TABLE jobs (id int PRIMARY KEY); CREATE TABLE canceled_jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1), (2), (3), (4);
 		CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items SELECT generate_series(1, 17000)`)
 	const claim = `SELECT id FROM jobs WHERE (SELECT pg_advisory_xact_lock(1)::text) = '' AND id NOT IN (TABLE canceled_jobs) ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED`
-	for _, earlierStatements := range []string{
-		"SELECT", "INSERT INTO items SELECT generate_series(-1023, -1)", "SELECT FROM items FOR UPDATE SKIP LOCKED; INSERT INTO items VALUES (-1)", "CREATE TABLE notes (id int)",
+	for _, test := range []struct{ earlierStatements, insertedRowCount string }{
+		{"SELECT", "0"},
+		{"INSERT INTO items SELECT generate_series(-1023, -1)", "1023"},
+		{"SELECT FROM items FOR UPDATE SKIP LOCKED; INSERT INTO items VALUES (-1)", "1"},
+		{"CREATE TABLE notes (id int)", "0"},
 	} {
-		c.first.MustRun("DELETE FROM canceled_jobs; SELECT pg_advisory_lock(1)")
-		c.second.MustRun("BEGIN; " + earlierStatements)
+		c.first.MustRun("DELETE FROM canceled_jobs; DELETE FROM items WHERE id < 0; SELECT pg_advisory_lock(1)")
+		c.second.MustRun("BEGIN; " + test.earlierStatements)
 		c.expectAfterWait(c.second, claim, "3\n4", func() {
 			c.first.MustRun("UPDATE jobs SET id = id WHERE id = 1; INSERT INTO canceled_jobs VALUES (1), (2)")
 			c.first.MustRun("SELECT pg_advisory_unlock(1)")
 		})
 		c.first.Expect("SELECT id FROM jobs ORDER BY id FOR UPDATE SKIP LOCKED", "1\n2")
-		c.second.MustRun("ROLLBACK")
+		c.second.MustRun("COMMIT")
+		c.first.Expect("SELECT count(*) FROM items WHERE id < 0", test.insertedRowCount)
 	}
 }
 
