@@ -1,9 +1,12 @@
-# Concurrent writes of rows with very many GIN terms exceed the memory limit
+# Concurrent writes of rows with very many GIN terms exceeded the memory limit
 
 - **Found by:** An independent tester of transactions and memory (a model). Release 0.4 has it too.
-- **Symptom:** 60 sessions that each delete a row with 100,000 terms take a gateway with a limit of 128 MiB to 676 MiB. Inserts of 200,000 terms reached 194 MiB.
-- **Cause:** The extracted terms of a row, up to 16 MiB, are not charged. Its buffered deletions are charged only after the whole row.
-- **Open:** No fix was attempted. The check that large insertions have begins at 8 MiB of keys, which these rows do not reach.
-- **Left to try:** Reserve an estimate from the size of the indexed values before `TermList.Extract`, and let `DeleteRow` fail.
-- **Test:** `deletion_of_gin_terms_exceeds_gateway_memory.py` in testing/knownbugs, an expected failure.
-- **Cost:** None, since nothing changed.
+- **Symptom:** 60 sessions that each delete a row with 100,000 terms took a gateway with a limit of 128 MiB to 676 MiB. 40 inserts of 200,000 terms took it to 558 MiB.
+- **Cause:** The extracted terms of a row, up to 16 MiB, were not charged. Its buffered entries were charged only after the whole row, or from 8 MiB of inserted keys on.
+- **Fix:** The terms are counted first. Above 256 KiB, one reservation covers them and all their entries, and what is unused returns after the row.
+  It raises the transaction's reservation to at most 3/8 of the pool, so an estimate above the pool does not refuse a row that fits.
+- **Tried:** Reserving the entries of an update only once the changed terms are known. The statement then already holds memory and waits only a second:
+  one of 20 concurrent updates of 20,000 terms got 53000, although all had fitted.
+- **Measured:** Those 40 inserts peak at 71 MiB, and 8 succeed instead of 7. Alone, rows of 200,000, 280,000 and 400,000 terms have the same outcomes as before.
+- **Test:** `TestManyTermsAreReservedBeforeTheirEntries`, and `TestEstimateOfTermsDoesNotRefuseRowThatFits` for the bound.
+- **Cost:** Terms above 64 KiB are generated twice. An update that changes few of them briefly reserves as if it changed all, so it can wait or get 53000 in a full pool.

@@ -46,6 +46,8 @@ const (
 	maxWholeTermBytes = 128
 	// maxRowTermBytes limits the terms of one row, each of which counts with termOverheadBytes more.
 	maxRowTermBytes, termOverheadBytes = 16 << 20, 16
+	// maxSmallTermListBytes is the largest list that TermList.Measure keeps.
+	maxSmallTermListBytes = 64 << 10
 )
 
 // shortenTerm does not change the bytes of term.
@@ -71,31 +73,62 @@ type TermList struct {
 	text  []byte
 	// scratch has the capacity for the term that is being built, unless that is long.
 	scratch []byte
+	// size counts every term of the row. Those beyond maxKeptBytes are not kept.
+	size         TermSize
+	maxKeptBytes int
 }
+
+// TermSize is the number and the total length of some terms.
+type TermSize struct{ Count, TextBytes int }
+
+// GetListBytes returns the memory of the terms in a TermList.
+func (s TermSize) GetListBytes() int { return s.TextBytes + termOverheadBytes*s.Count }
 
 // Extract takes a result of Computer.Apply, which may be nil. After an error there are no terms.
 func (l *TermList) Extract(layout *IndexLayout, row []types.Datum) error {
-	l.Terms, l.text, l.scratch = l.Terms[:0], l.text[:0], slices.Grow(l.scratch, maxWholeTermBytes)
-	for index, source := range layout.Computation.TermSources {
-		if row != nil && !row[source.Column].IsNull() {
-			l.Terms = append(l.Terms, EveryRowTerm)
-			l.addValue(append(l.scratch, byte(index)), source, row[source.Column])
-		}
-	}
-	if l.isFull() {
+	_, err := l.Measure(layout, row)
+	l.Complete(layout, row)
+	return err
+}
+
+// Measure is the first half of Extract, and allocates little. Its result includes repeated terms.
+func (l *TermList) Measure(layout *IndexLayout, row []types.Datum) (TermSize, error) {
+	if l.addRow(layout, row, maxSmallTermListBytes); l.size.GetListBytes() > maxRowTermBytes {
 		*l = TermList{}
-		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "the terms of a row in a GIN index exceed %d bytes", maxRowTermBytes)
+		return TermSize{}, sqlerror.Newf(pgerrcode.ProgramLimitExceeded, "the terms of a row in a GIN index exceed %d bytes", maxRowTermBytes)
+	}
+	return l.size, nil
+}
+
+// Complete follows Measure with the same arguments, also after its error, and sets Terms.
+func (l *TermList) Complete(layout *IndexLayout, row []types.Datum) {
+	if len(l.Terms) < l.size.Count {
+		l.Terms, l.text = slices.Grow(l.Terms[:0], l.size.Count), slices.Grow(l.text[:0], l.size.TextBytes)
+		l.addRow(layout, row, maxRowTermBytes)
 	}
 	slices.Sort(l.Terms)
 	l.Terms = slices.Compact(l.Terms)
-	return nil
 }
 
-func (l *TermList) isFull() bool { return len(l.text)+termOverheadBytes*len(l.Terms) > maxRowTermBytes }
+func (l *TermList) addRow(layout *IndexLayout, row []types.Datum, maxKeptBytes int) {
+	*l = TermList{Terms: l.Terms[:0], text: l.text[:0], scratch: slices.Grow(l.scratch, maxWholeTermBytes), maxKeptBytes: maxKeptBytes}
+	for index, source := range layout.Computation.TermSources {
+		if row != nil && !row[source.Column].IsNull() {
+			l.addTerm([]byte(EveryRowTerm))
+			l.addValue(append(l.scratch, byte(index)), source, row[source.Column])
+		}
+	}
+}
 
 func (l *TermList) addTerm(term []byte) {
-	if !l.isFull() {
-		l.Terms = append(l.Terms, types.NewBytes(shortenTerm(term)).CopyTo(&l.text).Text())
+	if l.size.GetListBytes() > maxRowTermBytes {
+		return
+	}
+	term = shortenTerm(term)
+	l.size.Count++
+	l.size.TextBytes += len(term)
+	if l.size.GetListBytes() <= l.maxKeptBytes {
+		l.Terms = append(l.Terms, types.NewBytes(term).CopyTo(&l.text).Text())
 	}
 }
 

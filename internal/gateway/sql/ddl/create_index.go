@@ -162,7 +162,7 @@ func convertDuplicateError(table *catalog.Table, err error) error {
 type writerHost struct{ statement *statement }
 
 func (h writerHost) CheckInterrupt() error { return context.Cause(h.statement.ctx) }
-func (writerHost) ReserveWrites() error    { return nil }
+func (writerHost) ReserveWrites(int) error { return nil }
 
 // writeEntries adds the entry of every row that the transaction sees to its writes.
 func (s *statement) writeEntries(table *catalog.Table, index *catalog.Index) error {

@@ -77,8 +77,7 @@ func (e *Execution) ApplyRow(row []types.Datum) (isAffected bool, err error) {
 		return false, nil
 	case e.statement.Kind == planner.Delete:
 		e.recordOverlap(mutation, row[mutation.OldOffset:], nil)
-		e.DeleteRow(mutation.Table, row[mutation.OldOffset:])
-		return true, nil
+		return true, e.DeleteRow(mutation.Table, row[mutation.OldOffset:])
 	case e.statement.Kind == planner.Update && e.Observer != nil && !e.Observer.AcceptsUpdate(row[mutation.OldOffset:], row[mutation.NewOffset:]):
 		return false, nil
 	}

@@ -102,8 +102,8 @@ var errNoMemory = errors.New("no memory")
 
 type exhaustedHost struct{}
 
-func (exhaustedHost) CheckInterrupt() error { return nil }
-func (exhaustedHost) ReserveWrites() error  { return errNoMemory }
+func (exhaustedHost) CheckInterrupt() error   { return nil }
+func (exhaustedHost) ReserveWrites(int) error { return errNoMemory }
 
 func TestEntriesOfLargeRowAreReservedAsTheyAreWritten(t *testing.T) {
 	table, _ := plannertest.NewCatalog(t, 1, "CREATE TABLE notes (id int PRIMARY KEY, body text)").GetTable("notes")

@@ -11,8 +11,10 @@ import (
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 )
 
+// maxUnreservedTermBytes is the memory for the terms and entries of one row in one index above which it is reserved in advance.
+const maxUnreservedTermBytes = 256 << 10
+
 // replaceTerms writes the entries of an inverted index that differ between two versions of a row, either of which may be nil.
-// It can fail only if there is a newRow.
 func (w *Writer) replaceTerms(index *catalog.Index, oldRow, newRow []types.Datum) (err error) {
 	layout := index.Layout
 	if oldRow != nil && newRow != nil && !slices.ContainsFunc(index.TermInputColumns, func(position int) bool { return !oldRow[position].IsIdentical(newRow[position]) }) {
@@ -24,10 +26,24 @@ func (w *Writer) replaceTerms(index *catalog.Index, oldRow, newRow []types.Datum
 	if newRow != nil {
 		newRow, err = w.computer.Apply(layout, newRow)
 	}
-	_ = w.oldTerms.Extract(layout, oldRow) // As in computeOldRow, a stored row for which this fails has no entry.
-	if err := cmp.Or(err, w.terms.Extract(layout, newRow)); err != nil {
+	oldSize, _ := w.oldTerms.Measure(layout, oldRow) // As in computeOldRow, a stored row for which this fails has no entry.
+	newSize, measureError := w.terms.Measure(layout, newRow)
+	if err := cmp.Or(err, measureError); err != nil {
 		return err
 	}
+	if newRow != nil {
+		w.value = layout.AppendValue(w.value[:0], newRow)
+	}
+	// One reservation covers the worst case, because a statement that already holds memory may wait only briefly for more.
+	pendingBytes := w.estimateTermBytes(layout, oldRow, oldSize, 0) + w.estimateTermBytes(layout, newRow, newSize, len(w.value))
+	if pendingBytes > maxUnreservedTermBytes && w.host != nil {
+		if err := w.host.ReserveWrites(pendingBytes); err != nil {
+			return err
+		}
+		defer func() { w.terms, w.oldTerms = encoding.TermList{}, encoding.TermList{} }()
+	}
+	w.oldTerms.Complete(layout, oldRow)
+	w.terms.Complete(layout, newRow)
 	// The two rows share the entries of their common terms if they have one primary key.
 	var sharedOldTerms, sharedNewTerms []string
 	if oldRow != nil && newRow != nil {
@@ -40,14 +56,25 @@ func (w *Writer) replaceTerms(index *catalog.Index, oldRow, newRow []types.Datum
 		if _, isShared := slices.BinarySearch(sharedNewTerms, term); !isShared {
 			w.oldKey = layout.AppendTermKey(w.oldKey[:0], term, oldRow)
 			w.writtenBytes += len(w.oldKey)
+			if err := w.reserveLargeRow(); err != nil {
+				return err
+			}
 			w.deleteEntry(w.oldKey, false)
 		}
 	}
 	if newRow == nil {
 		return nil
 	}
-	w.value = layout.AppendValue(w.value[:0], newRow)
 	return w.writeTerms(index, newRow, sharedOldTerms, sharedOldTerms != nil && w.isValueChanged(index, oldRow))
+}
+
+// estimateTermBytes returns the memory for the terms of row, and for their entries in the Sink. It overwrites w.key.
+func (w *Writer) estimateTermBytes(layout *encoding.IndexLayout, row []types.Datum, size encoding.TermSize, valueBytes int) int {
+	if size.Count == 0 {
+		return 0
+	}
+	w.key = layout.AppendTermKey(w.key[:0], encoding.EveryRowTerm, row)
+	return size.GetListBytes() + size.TextBytes + size.Count*(len(w.key)+valueBytes+keyOverheadBytes)
 }
 
 // writeTerms writes w.terms with w.value. It keeps the entries of existingTerms, unless isValueChanged.

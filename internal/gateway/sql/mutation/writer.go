@@ -43,8 +43,8 @@ type RowObserver interface {
 // Host is the statement for which a Writer works.
 type Host interface {
 	expr.Interrupter
-	// ReserveWrites pays for the entries that the Sink has buffered.
-	ReserveWrites() error
+	// ReserveWrites pays for the entries that the Sink has buffered, and for pendingBytes that the Writer is about to allocate.
+	ReserveWrites(pendingBytes int) error
 }
 
 // maxUnreservedBytes is the size of one row's entries from which each further one is reserved at once.
@@ -77,7 +77,7 @@ func (w *Writer) reserveLargeRow() error {
 	if w.writtenBytes < maxUnreservedBytes || w.host == nil {
 		return nil
 	}
-	return w.host.ReserveWrites()
+	return w.host.ReserveWrites(0)
 }
 
 // TakeWrittenBytes returns the size of the entries that were written or deleted since the last call.
@@ -209,12 +209,14 @@ func (w *Writer) lockKey(mode storepb.LockMode, waits bool) {
 }
 
 // DeleteRow deletes the entries of row.
-func (w *Writer) DeleteRow(table *catalog.Table, row []types.Datum) {
+func (w *Writer) DeleteRow(table *catalog.Table, row []types.Datum) error {
 	usage.Add(table.GetPrimaryIndex().ID, usage.DeletedRows, 1)
 	w.observeRow(row, nil)
 	for _, index := range table.Indexes {
 		if index.IsInverted {
-			_ = w.replaceTerms(index, row, nil)
+			if err := w.replaceTerms(index, row, nil); err != nil {
+				return err
+			}
 		} else if computed := w.computeOldRow(index, row); computed != nil {
 			var isUnique bool
 			w.key, isUnique = index.Layout.AppendKey(w.key[:0], computed)
@@ -223,6 +225,7 @@ func (w *Writer) DeleteRow(table *catalog.Table, row []types.Datum) {
 		}
 	}
 	w.recordChange(table, row, nil)
+	return nil
 }
 
 func (w *Writer) observeRow(oldRow, newRow []types.Datum) {

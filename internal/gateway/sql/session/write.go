@@ -262,7 +262,9 @@ func (p *portal) endWrites(isLast bool) error {
 }
 
 // ReserveWrites implements mutation.Host.
-func (h functionHost) ReserveWrites() error { return h.transaction.ReserveWriteMemory(h.getContext()) }
+func (h functionHost) ReserveWrites(pendingBytes int) error {
+	return h.transaction.ReserveWriteMemory(h.getContext(), pendingBytes)
+}
 
 // ExpectEntry implements mutation.StatementHost.
 func (h functionHost) ExpectEntry(key, valuePrefix []byte) {

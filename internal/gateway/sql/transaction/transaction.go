@@ -107,6 +107,8 @@ type Transaction struct {
 	assignments []ddl.SequenceAssignment
 	// writeMemory covers the buffers of writes.
 	writeMemory exec.Reservation
+	// hasWriteEstimate is set while writeMemory includes the pendingBytes of the current row.
+	hasWriteEstimate bool
 	// keyChanges are those of the running statement, or nil.
 	keyChanges *foreignkey.Recorder
 	// viewOwner is the current user while REFRESH runs a query, or nil.

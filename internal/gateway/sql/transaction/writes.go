@@ -158,7 +158,11 @@ func (t *Transaction) AccountWrites(ctx context.Context, byteCount int) error {
 	if t.effects.written.sizeBytes > bulkWriteBytes && t.effects.written.rowCount%pacedRowCount == 0 {
 		wait.PauseBulkWork(ctx)
 	}
-	if err := t.ReserveWriteMemory(ctx); err != nil {
+	if t.hasWriteEstimate {
+		t.hasWriteEstimate = false
+		t.writeMemory.ShrinkTo(t.services.Pool, t.getWriteBufferBytes())
+	}
+	if err := t.ReserveWriteMemory(ctx, 0); err != nil {
 		return err
 	}
 	if t.writes.NeedsLargerBuffer() && t.services.Pool.GetReservedBytes() < t.services.Pool.GetLimitBytes()/4 {
@@ -168,16 +172,26 @@ func (t *Transaction) AccountWrites(ctx context.Context, byteCount int) error {
 }
 
 // ReserveWriteMemory grows writeMemory to the size of the buffers. Before it fills more than half of the pool, it waits for
-// the running flushes and reuses their memory, which waiting for the pool would never free.
-func (t *Transaction) ReserveWriteMemory(ctx context.Context) error {
-	pool, keyBytes := t.services.Pool, t.keyChanges.GetSizeBytes()+t.effects.foreignKeys.GetSizeBytes()+t.statement.expectedEntries.sizeBytes
-	missingBytes := t.writes.GetSizeBytes() + keyBytes - t.writeMemory.GetReservedBytes()
+// the running flushes and reuses their memory, which waiting for the pool would never free. pendingBytes is an estimate for the rest
+// of the row. It raises the reservation to at most 3/8 of the pool, so that it does not refuse a row that fits.
+func (t *Transaction) ReserveWriteMemory(ctx context.Context, pendingBytes int) error {
+	pool := t.services.Pool
+	t.hasWriteEstimate = t.hasWriteEstimate || pendingBytes > 0
+	getRequiredBytes := func() int {
+		usedBytes := t.getWriteBufferBytes()
+		return max(usedBytes, min(usedBytes+pendingBytes, int(pool.GetLimitBytes()*3/8)))
+	}
+	missingBytes := getRequiredBytes() - t.writeMemory.GetReservedBytes()
 	if missingBytes > 0 && pool.GetReservedBytes()+int64(missingBytes) > pool.GetLimitBytes()/2 {
 		if err := t.writes.WaitForFlushes(ctx); err != nil {
 			return err
 		}
 	}
-	return t.writeMemory.GrowTo(ctx, pool, t.writes.GetSizeBytes()+keyBytes)
+	return t.writeMemory.GrowTo(ctx, pool, getRequiredBytes())
+}
+
+func (t *Transaction) getWriteBufferBytes() int {
+	return t.writes.GetSizeBytes() + t.keyChanges.GetSizeBytes() + t.effects.foreignKeys.GetSizeBytes() + t.statement.expectedEntries.sizeBytes
 }
 
 // EndWrites locks the keys of the statement's writes and the parents of its rows, and makes the writes visible to the next statement.
