@@ -15,5 +15,8 @@ func GetFirstProcessID(gatewayID uint64) int32 {
 
 // IsFor reports whether the request concerns the sessions of a gateway.
 func (r *SessionsRequest) IsFor(gatewayID uint64) bool {
-	return r.Signal == nil || r.Signal.ProcessId&^(ProcessIDsPerGateway-1) == GetFirstProcessID(gatewayID)
+	return r.Signal == nil || r.Signal.IsForAnyExporter() || r.Signal.ProcessId&^(ProcessIDsPerGateway-1) == GetFirstProcessID(gatewayID)
 }
+
+// IsForAnyExporter reports whether the signal asks about a snapshot name of cluster version 4, which has no process ID.
+func (s *SessionSignal) IsForAnyExporter() bool { return s.ProcessId == 0 && s.ExportedTimestamp != 0 }

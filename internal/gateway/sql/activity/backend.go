@@ -48,6 +48,8 @@ type Backend struct {
 	// role is the session user, as it was at the login.
 	role     *catalog.Object
 	openTime time.Time
+	// precedesVersion5 is set if the session may have exported a snapshot under a name without its process ID.
+	precedesVersion5 bool
 	// transaction is used only for its status, ID, used sequences, written tables and exports, which are atomic.
 	transaction *transaction.Transaction
 	// lockWaits caches the waits of all sessions, by process ID, for the running statement.

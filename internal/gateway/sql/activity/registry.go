@@ -16,6 +16,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
+	"ordex.invalid/ordex.git/internal/base/version"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/settings"
@@ -55,7 +56,7 @@ func (r *Registry) Add(
 	ctx context.Context, connection Connection, role *catalog.Object, clientAddress string, values *settings.Values, state *transaction.Transaction,
 ) *Backend {
 	b := &Backend{ClientAddress: clientAddress, connection: connection, role: role, openTime: time.Now(), settings: values, transaction: state}
-	b.sessionContext = ctx
+	b.sessionContext, b.precedesVersion5 = ctx, r.client.Node.GetClusterVersion() < version.Correctness
 	b.ctx, b.cancel = context.WithCancelCause(ctx)
 	rand.Read(b.CancelKey[:])
 	r.mutex.Lock()
@@ -154,9 +155,11 @@ func (r *Registry) CancelWithKey(ctx context.Context, processID int32, key [Canc
 // Signal reports whether the session exists, on any gateway.
 func (r *Registry) Signal(ctx context.Context, signal *metapb.SessionSignal) (exists bool, err error) {
 	var reply *metapb.SessionsReply
-	if request := (&metapb.SessionsRequest{Signal: signal}); request.IsFor(r.client.GetGatewayID()) {
+	request := &metapb.SessionsRequest{Signal: signal}
+	if request.IsFor(r.client.GetGatewayID()) {
 		reply = r.signalLocalSession(signal)
-	} else {
+	}
+	if reply == nil || signal.IsForAnyExporter() && !reply.IsSignaled {
 		reply, err = r.client.CallOtherGateways(ctx, request)
 	}
 	if reply.GetIsDenied() && signal.ExportedTimestamp != 0 {
@@ -171,6 +174,11 @@ func (r *Registry) Signal(ctx context.Context, signal *metapb.SessionSignal) (ex
 }
 
 func (r *Registry) signalLocalSession(signal *metapb.SessionSignal) *metapb.SessionsReply {
+	if signal.IsForAnyExporter() {
+		return &metapb.SessionsReply{IsSignaled: slices.ContainsFunc(r.listSessions(), func(b *Backend) bool {
+			return b.precedesVersion5 && b.transaction.IsExporting(signal.ExportedTimestamp)
+		})}
+	}
 	r.mutex.Lock()
 	target := r.sessions[signal.ProcessId]
 	r.mutex.Unlock()

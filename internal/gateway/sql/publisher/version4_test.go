@@ -195,4 +195,8 @@ func TestExportedSnapshotOutlastsUpgrade(t *testing.T) {
 		importer.WaitUntil("SELECT left(pg_export_snapshot(), 8) <> '"+name[:8]+"'", "t")
 		importer.Expect("BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '"+name+"'; SELECT count(*) FROM items", "BEGIN\nSET\n0")
 	}
+	exporter.MustRun("COMMIT")
+	for _, dsn := range started.DSNs {
+		sqltest.Connect(t, dsn).Expect("BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '"+name+"'", "BEGIN\nERROR 42704")
+	}
 }

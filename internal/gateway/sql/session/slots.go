@@ -52,6 +52,10 @@ func (h functionHost) GetCurrentLSN() (uint64, error) {
 }
 
 func (h functionHost) GetLastRecovery() (systemID int64, lsn uint64, err error) {
+	// The checksum in the name of a snapshot follows from systemID, so it needs the privilege of IDENTIFY_SYSTEM.
+	if _, err := h.GetSlots(); err != nil {
+		return 0, 0, err
+	}
 	list, err := h.engine.services.Client.Meta.FetchSlotList(h.getContext())
 	if err != nil || list.RecoveryTimestamp == nil {
 		return 0, 0, err

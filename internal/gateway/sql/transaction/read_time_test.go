@@ -145,6 +145,22 @@ func TestSnapshotThatWasNeverExportedIsRefused(t *testing.T) {
 	importer.Expect(fmt.Sprintf(importSnapshot, checksum, timestamp-1, processID), "BEGIN\nERROR 42704")
 }
 
+func TestSnapshotNameBuiltFromSystemIDIsRefused(t *testing.T) {
+	t.Parallel()
+	dsns := startClusterWithHistory(t).DSNs
+	exporter := sqltest.Connect(t, dsns[0])
+	exporter.MustRun("CREATE ROLE reader")
+	exporter.MustRun("BEGIN")
+	var checksum, timestamp, processID, systemID uint64
+	_, err := fmt.Sscanf(exporter.MustRun("SELECT pg_export_snapshot(), system_id FROM ordex_last_recovery()"), "%X-%X-%d|%d", &checksum, &timestamp, &processID, &systemID)
+	require.NoError(t, err)
+	version4Name := fmt.Sprintf("%08X-%08X-1", uint32(systemID), timestamp)
+	for _, dsn := range dsns {
+		sqltest.Connect(t, dsn).Expect("BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '"+version4Name+"'", "BEGIN\nERROR 42704")
+	}
+	exporter.Expect("SET ROLE reader; SELECT system_id FROM ordex_last_recovery()", "SET\nERROR 42501")
+}
+
 func TestSnapshotOfAnEndedExporterIsRefused(t *testing.T) {
 	t.Parallel()
 	dsns := startClusterWithHistory(t).DSNs

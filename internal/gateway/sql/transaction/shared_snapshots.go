@@ -127,7 +127,7 @@ func (t *Transaction) ImportSnapshot(ctx context.Context, name string, sendSigna
 	var timestamp uint64
 	var processID int32
 	_, err := fmt.Sscanf(name, "%X-%X-%d", new(uint32), &timestamp, &processID)
-	// A name from before 'admin upgrade' outlasts that, and has no process to ask.
+	// A name from before 'admin upgrade' outlasts that, and has no process ID.
 	isFromVersion4 := name == t.formatVersion4SnapshotName(timestamp)
 	isExported := err == nil && timestamp != 0 && (isFromVersion4 || name == t.formatSnapshotName(timestamp, processID))
 	if isExported && !isFromVersion4 {
@@ -137,6 +137,11 @@ func (t *Transaction) ImportSnapshot(ctx context.Context, name string, sendSigna
 		}
 		// The exporter of a gateway that does not answer may still be open.
 		isExported = isExported || err != nil
+	} else if isExported && t.services.Client.Node.GetClusterVersion() >= version.Correctness {
+		// Such a name has no checksum either, so it needs an exporter that answers.
+		if isExported, err = sendSignal(ctx, &metapb.SessionSignal{ExportedTimestamp: timestamp}); !isExported && err != nil {
+			return sqlerror.Newf(pgerrcode.SystemError, `not every gateway has answered whether it exports snapshot "%s"`, name)
+		}
 	}
 	if isExported {
 		t.importedTimestamp = timestamp
