@@ -14,9 +14,11 @@ import (
 )
 
 // dropStatementQuery takes the name of the fence, and an expression for its owner. It gives the statement that drops the fence and restores
-// the sequences, which never calls the procedure of a less privileged role.
+// the sequences, which never calls the procedure of a less privileged role. It enables the restoring event trigger if a default may disable that.
 const dropStatementQuery = `SELECT coalesce((SELECT 'CALL %[1]s_sequences.drop_fence()' FROM pg_proc JOIN pg_namespace n ON n.oid = pronamespace
-	WHERE nspname = '%[1]s_sequences' AND proname = 'drop_fence' AND pg_has_role(proowner, %[2]s, 'MEMBER')), 'DROP SCHEMA %[1]s CASCADE')`
+	WHERE nspname = '%[1]s_sequences' AND proname = 'drop_fence' AND pg_has_role(proowner, %[2]s, 'MEMBER')),
+	concat((SELECT 'SET event_triggers = on; ' FROM pg_settings, pg_event_trigger WHERE name = 'event_triggers' AND evtname = '%[1]s_sequences'
+		AND (reset_val = 'off' OR EXISTS (SELECT FROM pg_db_role_setting WHERE setconfig::text ~ 'event_triggers='))), 'DROP SCHEMA %[1]s CASCADE'))`
 
 // triggerOwnerQuery gives the owner of the running trigger's function.
 const triggerOwnerQuery = `(SELECT proowner FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid = TG_RELID AND tgname = TG_NAME)`

@@ -2,10 +2,13 @@ package migrate
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/testing/sqltest"
 )
 
 // setSourceDefault applies to later connections.
@@ -60,4 +63,35 @@ func TestFailbackNeedsNullElementsOfArrays(t *testing.T) {
 	require.NoError(t, Cutover(f.ctx, f.options, 0, f.options.TargetDSNs[0]))
 	f.target.MustRun("INSERT INTO items VALUES (1, ARRAY['a', NULL])")
 	f.source.WaitUntil("SELECT tags[2] IS NULL FROM items", "t")
+}
+
+func TestSequencesAreRestoredWithoutEventTriggers(t *testing.T) {
+	t.Parallel()
+	for name, dropFence := range map[string]func(f *fixture, printedStatement string){
+		"printed statement": func(f *fixture, printedStatement string) {
+			sqltest.Connect(f.t, f.options.SourceDSN).MustRun(printedStatement)
+		},
+		"cancel after interrupted failback": func(f *fixture, _ string) {
+			f.target.MustRun("UPDATE ordex_migration.state SET phase = '" + phaseReturned + "'")
+			require.NoError(f.t, Cancel(f.ctx, f.options))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, "CREATE TABLE items (id serial PRIMARY KEY); INSERT INTO items DEFAULT VALUES")
+			if f.hasSourceVersion(17) {
+				f.setSourceDefault("event_triggers = off")
+			}
+			start := f.startFollowing()
+			options, printedStatement := f.options, ""
+			options.OnProgress = func(message string) {
+				if statement, isFound := strings.CutPrefix(message, "The source refuses writes until 'ordex migrate failback', or "); isFound {
+					printedStatement = statement
+				}
+			}
+			require.NoError(t, Cutover(f.ctx, options, 0, ""))
+			require.NoError(t, start.wait())
+			dropFence(f, printedStatement)
+			f.source.Expect("INSERT INTO items DEFAULT VALUES RETURNING id", "2\nINSERT 0 1")
+		})
+	}
 }
