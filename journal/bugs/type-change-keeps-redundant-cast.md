@@ -10,7 +10,6 @@
 - **Rejected:** Leaving indexes as they were, so that queries with the cast still match. A unique index then accepted other rows than PostgreSQL's, and any index refused large values after a widening.
   Keeping the cast in an index when an integer is narrowed: the next widening had the bug again.
 - **Measured:** 3,270 random changes, in chains of up to three, beside PostgreSQL 18. Before, 565 accepted other rows, and now 9, each after an earlier change of that column.
-  Six are the case under Cost. Three went from `text` to `char(n)` to `varchar`, and then [ignored trailing spaces](second-type-change-alters-comparison.md).
+  Six went from a fraction to an integer to a text, and three from `text` to `char(n)` to `varchar`: see [their entry](second-type-change-alters-comparison.md).
 - **Test:** `converted_literals.sql`, which fails without the fix, and `TestTypeChangesKeepAWrittenCast` and `TestTypeChangeKeepsTheCastsThatItNeeds` for later changes.
 - **Cost:** As in PostgreSQL, a query that writes the old cast no longer matches the index. The index of `ordex chaos` now has a cast that no change removes.
-  After a change from a fraction to an integer and then to a text, the cast is one to that integer, and refuses `'2.1'`. PostgreSQL accepts that beside a constant.

@@ -28,6 +28,7 @@ func RedefineForTypeChange(ctx *expr.Context, definition catalog.Definition, tab
 	for _, cast := range listRedundantCasts(simplified, table) {
 		if !isIndex || !cast.isKeptInIndex(next) {
 			cast.node.Node, removed = cast.syntax.Arg.Node, append(removed, cast)
+			cast.keepFraction(simplified, next)
 		}
 	}
 	if len(removed) > 0 && convertForTypeChange(ctx, simplified, table, next, false) == nil {

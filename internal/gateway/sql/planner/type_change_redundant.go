@@ -5,6 +5,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
@@ -50,6 +51,39 @@ func (c redundantCast) isKeptInIndex(next *catalog.Table) bool {
 	isOrdered := func(t types.Type) bool { return !t.IsArray && haveSameOrder(t, t) }
 	return oldType == oldType.Base() && isUnpaddedText(oldType) && isUnpaddedText(newType.Base()) ||
 		!haveSameOrder(oldType, newType) && (!isOrdered(oldType) || !isOrdered(newType))
+}
+
+// keepFraction gives node, from which c was removed, the cast that PostgreSQL adds beside constants if a fraction becomes an integer in next.
+func (c redundantCast) keepFraction(root *pg.Node, next *catalog.Table) {
+	if !c.operandType.IsNumber() || c.operandType.IsInteger() || !findFullType(c.node, next).IsInteger() || !c.isComparedWithConstants(root) {
+		return
+	}
+	target := types.Float8
+	if c.operandType.Base() == types.Numeric {
+		target = types.Numeric
+	}
+	wrapInCast(c.node, target.FormatCastName())
+}
+
+// isComparedWithConstants reports whether node, a part of root, is the only operand of a comparison, BETWEEN or IN that reads a column.
+// It excludes a real beside a quoted literal or before IN, whose constants are rounded.
+func (c redundantCast) isComparedWithConstants(root *pg.Node) bool {
+	return containsNode(func(parent *pg.Node) bool {
+		operation := parent.GetAExpr()
+		operands := operation.GetRexpr().GetList().GetItems()
+		if operands == nil {
+			operator, _ := getOperatorName(operation.GetName())
+			if _, isComparison := expr.ParseCompareOperator(operator); !isComparison || operation.Kind == pg.A_Expr_Kind_AEXPR_NULLIF {
+				return false
+			}
+			operands = []*pg.Node{operation.Rexpr}
+		}
+		operands = append(slices.Clip(operands), operation.Lexpr)
+		return slices.Contains(operands, c.node) && !slices.ContainsFunc(operands, func(operand *pg.Node) bool {
+			isRounded := c.operandType == types.Float4 && (operation.Kind == pg.A_Expr_Kind_AEXPR_IN || operand.GetAConst().GetSval() != nil)
+			return operand != c.node && (isRounded || readsColumn(operand))
+		})
+	}, root)
 }
 
 // restore casts node, from which c was removed, to its type in next. That has no effect now, but a later change may need it.

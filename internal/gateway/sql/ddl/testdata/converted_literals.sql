@@ -378,3 +378,14 @@ CREATE TABLE literals (value char(3) CHECK (CASE WHEN value IS NOT NULL THEN val
 INSERT INTO literals VALUES ('2 ')
 INSERT INTO literals VALUES ('3 ')
 DROP TABLE literals
+
+-- A constant that was a fraction stays one through a change to an integer.
+CREATE TABLE literals (value numeric CHECK (value::numeric > 0)); ALTER TABLE literals ALTER value TYPE int; ALTER TABLE literals ALTER value TYPE text
+INSERT INTO literals VALUES ('2.1'), ('5000000000')
+INSERT INTO literals VALUES ('-0.1')
+DROP TABLE literals
+CREATE TABLE literals (value real); CREATE UNIQUE INDEX ON literals ((value::real BETWEEN 1 AND 2.5))
+ALTER TABLE literals ALTER value TYPE int; ALTER TABLE literals ALTER value TYPE real; ALTER TABLE literals ALTER value TYPE varchar
+INSERT INTO literals VALUES ('2.1'), ('2.6')
+INSERT INTO literals VALUES ('1.5')
+DROP TABLE literals
