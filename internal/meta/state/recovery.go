@@ -83,9 +83,9 @@ func (s *state) beginRecovery(request *metapb.BeginRecoveryCommand) (*metapb.Emp
 	}
 	update := &metapb.Update{CatalogVersion: s.view.Timestamp + 1}
 	for _, loss := range losses {
-		// The survey raises positions, and never accepts a loss of entries.
-		isSurveyed := s.recovery.IsMetaBehind && s.hasVersion(version.Correctness)
-		if groupID := loss.Survivor.GroupId; !isSurveyed && !proto.Equal(loss.Survivor, s.view.Topology.GetGroup(groupID).GetRequiredPosition()) {
+		// The survey raises positions, and accepts a loss of entries only for a dropped group, which it empties.
+		isRaised := s.recovery.IsMetaBehind && s.hasVersion(version.Correctness) && loss.Survivor.Index > 0
+		if groupID := loss.Survivor.GroupId; !isRaised && !proto.Equal(loss.Survivor, s.view.Topology.GetGroup(groupID).GetRequiredPosition()) {
 			s.recovery.LaggingGroupIds = append(s.recovery.LaggingGroupIds, groupID)
 		}
 		s.closeGroup(loss.Survivor, update)

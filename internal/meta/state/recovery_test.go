@@ -90,3 +90,12 @@ func TestUpgradeDuringASearchSetsKnownTimestamp(t *testing.T) {
 	d.Run(metapb.MethodRaiseVersion, &metapb.ClusterVersion{Version: uint32(version.Correctness)}, nil)
 	require.NotZero(t, d.GetRecovery().KnownTimestamp, "only then does the search follow the destinations of moves")
 }
+
+func TestGroupThatTheSurveyEmptiesIsLagging(t *testing.T) {
+	d := newUpgradedDriver(t)
+	d.Commit(&metapb.Commit{Positions: listPositions(10, 1, 2, 3)})
+	losses := []*metapb.GroupLoss{{Survivor: &metapb.Position{GroupId: 1}}, {Survivor: listPositions(10, 2)[0]}, {Survivor: listPositions(11, 3)[0]}}
+	d.Run(metapb.MethodMarkMetaBehind, &metapb.Empty{}, nil)
+	d.Run(metapb.MethodBeginRecovery, &metapb.BeginRecoveryCommand{NewestTimestamp: d.GetView().Timestamp, SearchedGroupIds: []uint32{1, 2, 3}, Losses: losses}, nil)
+	require.Equal(t, []uint32{1}, d.GetRecovery().LaggingGroupIds, "an empty group cannot show that it has moved keys, so it must stay in the search")
+}
