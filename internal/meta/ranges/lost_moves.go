@@ -164,12 +164,14 @@ func (s *moveSearch) listHolders(current rangemap.Range) ([]uint32, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A store of release 0.4 does not report whether keys have left the group.
+	mayHaveMovedKeys := owner.MinRouteVersion > s.recovery.KnownTimestamp || s.recovery.HasOutdatedCatalog && !owner.HasMinRouteVersion
 	var laggingIDs []uint32
 	for _, groupID := range s.foreignHolders[string(current.Start)] {
 		isSource := slices.ContainsFunc(s.unfinishedMoves[current.GroupID], func(move *storepb.Move) bool { return move.SourceGroupId == groupID })
 		if isSource || !slices.Contains(s.recovery.LaggingGroupIds, groupID) {
 			holderIDs = append(holderIDs, groupID)
-		} else if slices.Contains(s.recovery.LaggingGroupIds, current.GroupID) || owner.MinRouteVersion > s.recovery.KnownTimestamp {
+		} else if slices.Contains(s.recovery.LaggingGroupIds, current.GroupID) || mayHaveMovedKeys {
 			laggingIDs = append(laggingIDs, groupID)
 		}
 	}

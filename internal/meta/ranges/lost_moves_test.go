@@ -21,6 +21,7 @@ func TestSearchForLostMoves(t *testing.T) {
 		laggingGroupIDs []uint32
 		isOwnerOpen     bool
 		minRouteVersion uint64
+		hasOldStore     bool
 		expectedOwners  string
 	}{
 		"split and moved":                {keys: [3]string{"c", "ae", "bd"}, expectedOwners: "23132"},
@@ -33,16 +34,17 @@ func TestSearchForLostMoves(t *testing.T) {
 		"intact owner has deleted all":   {keys: [3]string{"", "abcde"}, laggingGroupIDs: []uint32{2}, isOwnerOpen: true, expectedOwners: "11111"},
 		"closed owner has deleted all":   {keys: [3]string{"", "abcde"}, laggingGroupIDs: []uint32{2}, expectedOwners: "11111"},
 		"closed owner has moved all":     {keys: [3]string{"", "abcde"}, laggingGroupIDs: []uint32{2}, minRouteVersion: 1, expectedOwners: "22222"},
+		"store of 0.4 has moved all":     {keys: [3]string{"", "abcde"}, laggingGroupIDs: []uint32{2}, hasOldStore: true, expectedOwners: "22222"},
 		"both copies are outdated":       {keys: [3]string{"bd", "abcde"}, laggingGroupIDs: []uint32{1, 2}, expectedOwners: "11111"},
 		"moved and merged":               {keys: [3]string{"ae", "bcd"}, laggingGroupIDs: []uint32{1, 2}, expectedOwners: "12221"},
 		"outdated and current copy":      {keys: [3]string{"", "abcde", "bd"}, laggingGroupIDs: []uint32{1, 2}, expectedOwners: "33333"},
 		"moved, and copying more":        {keys: [3]string{"abcd", "bce"}, hasMove: [3]bool{true, true}, laggingGroupIDs: []uint32{1, 2}, expectedOwners: "11112"},
 	} {
 		search := moveSearch{
-			recovery: &metapb.Recovery{LaggingGroupIds: test.laggingGroupIDs},
+			recovery: &metapb.Recovery{LaggingGroupIds: test.laggingGroupIDs, HasOutdatedCatalog: test.hasOldStore},
 			ranges:   rangemap.Map{}.Apply([]rangemap.Edit{{Start: rangemap.GetIndexStart(1), GroupID: 1}}),
 			inspect: func(groupID uint32, spans ...*storepb.Span) (*storepb.InspectReply, error) {
-				reply := &storepb.InspectReply{FirstKeys: make([][]byte, len(spans)), MinRouteVersion: test.minRouteVersion}
+				reply := &storepb.InspectReply{FirstKeys: make([][]byte, len(spans)), MinRouteVersion: test.minRouteVersion, HasMinRouteVersion: !test.hasOldStore}
 				for index, span := range spans {
 					for _, letter := range test.keys[groupID-1] {
 						if reply.FirstKeys[index] == nil && (rangemap.Range{Start: span.Start, End: span.End}).Contains(buildKey(letter)) {
