@@ -207,5 +207,9 @@ func (l *leader) registerCurrentStore(ctx context.Context, request *metapb.Regis
 	if !l.history.checkTimestamp(ctx, request.SeenTimestamp) {
 		return nil, metapb.ErrRetry
 	}
-	return l.registerStore(ctx, request)
+	reply, err := l.registerStore(ctx, request)
+	if errors.Is(err, errSkippedStoreID) {
+		l.repeatSurvey()
+	}
+	return reply, err
 }

@@ -237,6 +237,16 @@ func (s *server) findSurvivors(ctx context.Context, groupID uint32, storeIDs []u
 	return replication.NewCoordinator(s.node).FindSurvivors(ctx, groupID, directory{s}.GetRequiredPosition(groupID), nodes)
 }
 
+// errSkippedStoreID is for a store of the lost history after one with a higher ID has joined the survey, before cluster version 5.
+var errSkippedStoreID = fmt.Errorf("%w: only a survey can register this store ID", metapb.ErrRetry)
+
+// repeatSurvey ends the leader's service, which resumes after a survey.
+func (l *leader) repeatSurvey() {
+	// If this fails, the store asks again.
+	_ = l.propose(l.history.leadership, metapb.MethodMarkMetaBehind, &metapb.Empty{}, nil)
+	l.history.stop(nil)
+}
+
 // checkStoreHistory refuses a store that only lost entries have registered, unless a closed group may need it and its ID is free.
 // It can have the last copy of a discarded group, which must neither be used nor deleted.
 func (s *server) checkStoreHistory(ctx context.Context, request *metapb.RegisterStoreRequest) error {
@@ -258,6 +268,8 @@ func (s *server) checkStoreHistory(ctx context.Context, request *metapb.Register
 		return nil
 	case mayBeNeeded && recovery.MinStoreId == 0 && int(request.StoreId) > len(topology.Stores):
 		return metapb.ErrRetry // Before cluster version 5, the state machine assigns only the next ID.
+	case mayBeNeeded && recovery.MinStoreId == 0 && recovery.LostHistory.GetIsBeforeUpgrade():
+		return errSkippedStoreID
 	}
 	return fmt.Errorf("store %d joined the cluster in a history that 'ordex admin recover' has discarded, so its data is not used; "+
 		"give it a new data directory to join as a new store", request.StoreId)

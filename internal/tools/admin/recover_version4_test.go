@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -107,4 +108,37 @@ func TestRecoveryWaitsForGroupsThatThePreviousReleaseHasCreated(t *testing.T) {
 			assert.Equal(t, rowCount, f.queryInteger("SELECT count(note) FROM items"))
 		})
 	}
+}
+
+func TestRecoveryBeforeUpgradeAdmitsStoresAfterOneWithAHigherID(t *testing.T) {
+	f := newFixtureBeforeUpgrade(t, 3)
+	require.NoError(t, f.Split(t.Context(), "items", 12, nil))
+	f.stopMetaSurvivor()
+	newStores, _ := f.addStores(6)
+	require.NoError(t, f.Scatter(t.Context(), "items", nil))
+	lastStore := slices.MaxFunc(f.getStatus().Stores, func(a, b admin.StoreStatus) int { return cmp.Compare(a.ID, b.ID) })
+	silentStores := slices.DeleteFunc(slices.Clone(newStores), func(store *cluster.Process) bool { return store.Address == lastStore.Address })
+	for _, member := range f.cluster.Metas[1:] {
+		member.Pause()
+	}
+	for _, store := range silentStores {
+		store.Kill()
+	}
+	plan, _ := f.loseMetaQuorum()
+	// It fails if the survey finds a group that needs a confirmation.
+	t.Log(f.BeginRecovery(t.Context(), plan))
+	// Meta reports no status during a survey.
+	waitForLiveStores := func(minCount int) {
+		require.Eventually(t, func() bool {
+			status, err := f.GetStatus(t.Context())
+			return err == nil && status.LiveStoreCount >= minCount
+		}, testTimeout, 100*time.Millisecond)
+	}
+	waitForLiveStores(3)
+
+	f.start(silentStores...)
+	waitForLiveStores(6)
+	f.runRecovery(f.waitForPlan(func(plan *admin.RecoveryPlan) bool { return len(plan.UnreachableGroupIDs) == 0 }))
+	f.executeWithRetries("SELECT count(*) FROM items")
+	assert.Equal(t, rowCount, f.queryInteger("SELECT count(note) FROM items"))
 }
