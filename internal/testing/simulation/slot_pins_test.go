@@ -10,9 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/sql/session"
 )
 
@@ -172,5 +174,24 @@ func TestBusyConsumerIsAskedToConfirmAnImport(t *testing.T) {
 		a.restoreTableAs("t", "second_copy")
 		a.query("DROP TABLE notes")
 		require.Empty(a.t, a.listInvalidSlotsAfter(6*time.Minute))
+	})
+}
+
+func TestInvalidationWithinAnImportGivesItsReason(t *testing.T) {
+	runSlotPinTest(t, func(a *archiveTest) {
+		a.query("CREATE PUBLICATION shop FOR ALL TABLES")
+		a.query("SELECT pg_create_logical_replication_slot('unconfirmed', 'pgoutput')")
+		a.restoreTableAs("drafts", "first_copy")
+		var tasks sync.WaitGroup
+		defer tasks.Wait()
+		// The second restore has many pages, and takes this client 500 s.
+		tasks.Go(func() {
+			err := a.streamSlot("unconfirmed", replicationClient{messageDelay: 5 * time.Second}, 10*time.Minute)
+			assert.True(a.t, sqlerror.HasCode(err, pgerrcode.ObjectNotInPrerequisiteState), "the stream ended with %v", err)
+			assert.ErrorContains(a.t, err, "dropped tables")
+		})
+		time.Sleep(10 * time.Second)
+		a.restoreTableAs("notes", "second_copy")
+		a.query("DROP TABLE notes, second_copy")
 	})
 }

@@ -19,6 +19,7 @@ import (
 	"ordex.invalid/ordex.git/internal/data/types/datetime"
 	"ordex.invalid/ordex.git/internal/gateway/changelog"
 	"ordex.invalid/ordex.git/internal/gateway/kv"
+	"ordex.invalid/ordex.git/internal/gateway/kv/route"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/ddl"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
@@ -361,6 +362,11 @@ func (d *decoder) sendImportedRows(r *relation) error {
 		isComplete, err = reader.ReadPage(d.ctx, scan, nil, func(key, value []byte) error {
 			return cmp.Or(d.sendChange(r, rowChange{flags: isLive, key: key, value: value}, isLive), d.reportProgress())
 		})
+	}
+	if sqlerror.HasCode(err, route.ErrSnapshotTooOld.Code) {
+		// The pin has ended with the slot, whose error has the reason.
+		_, slotError := d.slot.ReadInterval(d.ctx, d.position)
+		return cmp.Or(slotError, err)
 	}
 	return err
 }
