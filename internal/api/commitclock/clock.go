@@ -28,11 +28,16 @@ const (
 type Sample struct {
 	Time      int64
 	Timestamp uint64
+	// ContinuesRun says that the clock has passed all times since the previous sample, even beyond MaxRegularGap.
+	ContinuesRun bool
 }
 
 // GetSample returns the sample of chunk at index.
 func GetSample(chunk *metapb.ClockChunk, index int) Sample {
-	return Sample{chunk.BaseTime + int64(chunk.TimeOffsets[index]), chunk.BaseTimestamp + uint64(chunk.TimestampOffsets[index])}
+	return Sample{
+		Time: chunk.BaseTime + int64(chunk.TimeOffsets[index]), Timestamp: chunk.BaseTimestamp + uint64(chunk.TimestampOffsets[index]),
+		ContinuesRun: index == 0 && chunk.ContinuesRun,
+	}
 }
 
 // Clock holds samples in commit order. The zero value is empty.
@@ -56,7 +61,7 @@ func (c *Clock) Add(sample Sample) {
 	baseTime := sample.Time - (sample.Time%chunkMicroseconds+chunkMicroseconds)%chunkMicroseconds
 	timeOffset := uint32(sample.Time - baseTime)
 	if len(c.chunks) == 0 || c.chunks[len(c.chunks)-1].BaseTime != baseTime {
-		c.chunks = append(c.chunks, &metapb.ClockChunk{BaseTime: baseTime, BaseTimestamp: sample.Timestamp})
+		c.chunks = append(c.chunks, &metapb.ClockChunk{BaseTime: baseTime, BaseTimestamp: sample.Timestamp, ContinuesRun: sample.ContinuesRun})
 	}
 	chunk := c.chunks[len(c.chunks)-1]
 	if last := len(chunk.TimeOffsets) - 1; last >= 0 && chunk.TimeOffsets[last]/resolutionMicroseconds == timeOffset/resolutionMicroseconds {
@@ -71,6 +76,7 @@ func (c *Clock) Add(sample Sample) {
 		c.sampleCount -= len(old.TimeOffsets) - 1
 		c.chunks[c.reducedCount] = &metapb.ClockChunk{
 			BaseTime: old.BaseTime, BaseTimestamp: old.BaseTimestamp, TimeOffsets: []uint32{slices.Max(old.TimeOffsets)}, TimestampOffsets: []uint32{0},
+			ContinuesRun: old.ContinuesRun,
 		}
 	}
 }
@@ -148,7 +154,7 @@ func (c *Clock) Cut(after, maxTimestamp uint64, maxChunkCount int) (chunks []*me
 		}
 		if first < limit {
 			chunks = append(chunks, &metapb.ClockChunk{
-				BaseTime: chunk.BaseTime, BaseTimestamp: chunk.BaseTimestamp,
+				BaseTime: chunk.BaseTime, BaseTimestamp: chunk.BaseTimestamp, ContinuesRun: GetSample(chunk, first).ContinuesRun,
 				TimeOffsets: slices.Clone(chunk.TimeOffsets[first:limit]), TimestampOffsets: slices.Clone(chunk.TimestampOffsets[first:limit]),
 			})
 		}

@@ -19,7 +19,7 @@ func TestJumpAffectsOnlyItsOwnSamples(t *testing.T) {
 	for _, jump := range []int64{0, year, -year, 3600 * second, -3600 * second} {
 		var clock Clock
 		for timestamp := int64(1); timestamp <= 30; timestamp++ {
-			sample := Sample{2*year + timestamp*second/2, uint64(timestamp)}
+			sample := Sample{Time: 2*year + timestamp*second/2, Timestamp: uint64(timestamp)}
 			if timestamp > 10 && timestamp < 20 {
 				sample.Time += jump
 			}
@@ -35,7 +35,7 @@ func TestNoCommitAppearsEarlyAndMemoryIsBounded(t *testing.T) {
 	const step, count = 100, 4 * maxSampleCount
 	var clock Clock
 	for timestamp := int64(1); timestamp <= count; timestamp++ {
-		clock.Add(Sample{timestamp * step, uint64(timestamp)})
+		clock.Add(Sample{Time: timestamp * step, Timestamp: uint64(timestamp)})
 	}
 	assert.Less(t, clock.GetSizeBytes(), 9<<20)
 	for timestamp, maxDelay := range map[int64]int64{54_321: second, count - 123: resolutionMicroseconds} {
@@ -47,7 +47,7 @@ func TestNoCommitAppearsEarlyAndMemoryIsBounded(t *testing.T) {
 func TestCutsCoverEachSampleOnce(t *testing.T) {
 	var clock Clock
 	for timestamp := int64(1); timestamp <= 100; timestamp++ {
-		clock.Add(Sample{timestamp * second / 7, uint64(timestamp)})
+		clock.Add(Sample{Time: timestamp * second / 7, Timestamp: uint64(timestamp)})
 	}
 	for after := uint64(1); after <= 100; {
 		clock.DropBelow(after)
@@ -65,13 +65,27 @@ func TestCutsCoverEachSampleOnce(t *testing.T) {
 func TestRoundedCommitTimeIsNotLater(t *testing.T) {
 	const timestamp, readTime = 2, second + resolutionMicroseconds + 10
 	var clock Clock
-	clock.Add(Sample{second, timestamp - 2})
-	clock.Add(Sample{readTime - 1, timestamp - 1})
-	clock.Add(Sample{readTime + 1, timestamp})
+	clock.Add(Sample{Time: second, Timestamp: timestamp - 2})
+	clock.Add(Sample{Time: readTime - 1, Timestamp: timestamp - 1})
+	clock.Add(Sample{Time: readTime + 1, Timestamp: timestamp})
 	require.False(t, IsCommittedAfter(clock.ListChunks(), timestamp, readTime), "a merged sample")
 	for index := range int64(2 * maxSampleCount) {
-		clock.Add(Sample{readTime + (index+1)*resolutionMicroseconds, timestamp + 1 + uint64(index)})
+		clock.Add(Sample{Time: readTime + (index+1)*resolutionMicroseconds, Timestamp: timestamp + 1 + uint64(index)})
 	}
 	require.False(t, IsCommittedAfter(clock.ListChunks(), timestamp, readTime), "a reduced chunk")
 	require.True(t, IsCommittedAfter(clock.ListChunks(), timestamp, second-1))
+}
+
+func TestCutKeepsARunWithALongGap(t *testing.T) {
+	for _, continuesRun := range []bool{false, true} {
+		var clock Clock
+		clock.Add(Sample{Time: second, Timestamp: 1})
+		clock.Add(Sample{Time: 3 * MaxRegularGap, Timestamp: 1, ContinuesRun: continuesRun})
+		clock.Add(Sample{Time: second, Timestamp: 1})
+		clock.Add(Sample{Time: MaxRegularGap, Timestamp: 2})
+		chunks, _ := clock.Cut(1, 3, 10)
+		var runs Runs
+		runs.AddChunks(chunks, 0)
+		require.Equal(t, continuesRun, runs.FindOverlap(2*second) != nil)
+	}
 }

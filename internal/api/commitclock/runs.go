@@ -10,19 +10,26 @@ import (
 // MaxIgnoredStep is the largest step back that is taken for the imprecision of the clock.
 const MaxIgnoredStep = 10 * time.Millisecond
 
+// DriftDivisor bounds the drift: two monotonic clocks are assumed to differ by at most one part in it.
+const DriftDivisor = 1000
+
 // Runs are the periods that a clock has passed, in the order in which it did.
 type Runs []*metapb.ClockRun
 
 // Add takes the time of the next sample, which is in the log file with logNumber.
 func (r *Runs) Add(sampleTime int64, logNumber uint64) {
+	r.addSample(Sample{Time: sampleTime}, logNumber)
+}
+
+func (r *Runs) addSample(sample Sample, logNumber uint64) {
 	if runs := *r; len(runs) > 0 {
 		last := runs[len(runs)-1]
-		if gap := sampleTime - last.EndTime; gap >= -MaxIgnoredStep.Microseconds() && gap <= MaxRegularGap {
-			last.EndTime = max(last.EndTime, sampleTime)
+		if gap := sample.Time - last.EndTime; gap >= -MaxIgnoredStep.Microseconds() && (gap <= MaxRegularGap || sample.ContinuesRun) {
+			last.EndTime = max(last.EndTime, sample.Time)
 			return
 		}
 	}
-	r.Begin(sampleTime, logNumber)
+	r.Begin(sample.Time, logNumber)
 }
 
 // Begin is Add for a sample that does not continue the earlier ones.
@@ -34,7 +41,7 @@ func (r *Runs) Begin(sampleTime int64, logNumber uint64) {
 func (r *Runs) AddChunks(chunks []*metapb.ClockChunk, logNumber uint64) {
 	for _, chunk := range chunks {
 		for index := range chunk.TimeOffsets {
-			r.Add(GetSample(chunk, index).Time, logNumber)
+			r.addSample(GetSample(chunk, index), logNumber)
 		}
 	}
 }

@@ -13,11 +13,7 @@ import (
 	"ordex.invalid/ordex.git/internal/base/wait"
 )
 
-const (
-	maxIgnoredStepMicroseconds = int64(commitclock.MaxIgnoredStep / time.Microsecond)
-	// Two monotonic clocks are assumed to differ by at most one part in driftDivisor.
-	driftDivisor = 1000
-)
+const maxIgnoredStepMicroseconds = int64(commitclock.MaxIgnoredStep / time.Microsecond)
 
 // ClockReporter tells meta's leader about steps of the clock that meta can have missed (docs/internals/change-log.md#history).
 // Times are in microseconds, and an offset is the wall time less the monotonic time. It is safe for concurrent use.
@@ -123,7 +119,8 @@ func (r *ClockReporter) sendReport(ctx context.Context, hasForwardStep bool) err
 		}, &metapb.ReportClockReply{}
 		if r.leaderClock != nil {
 			elapsedTime := (monotonic.Now() - r.leaderClockInstant).Microseconds()
-			request.LeaderTerm, request.LeaderTime = r.leaderClock.Term, r.leaderClock.Time+elapsedTime-elapsedTime/driftDivisor
+			request.LeaderTerm, request.LeaderTimeAge = r.leaderClock.Term, elapsedTime
+			request.LeaderTime = r.leaderClock.Time + elapsedTime - elapsedTime/commitclock.DriftDivisor
 		}
 		if err := r.client.callProto(ctx, metapb.MethodReportClock, backgroundProbeDelay, request, reply); err != nil {
 			return err

@@ -29,8 +29,10 @@ type ClockChunk struct {
 	// The offsets are parallel, and not empty.
 	TimeOffsets      []uint32 `protobuf:"varint,3,rep,packed,name=time_offsets,json=timeOffsets,proto3" json:"time_offsets,omitempty"`
 	TimestampOffsets []uint32 `protobuf:"varint,4,rep,packed,name=timestamp_offsets,json=timestampOffsets,proto3" json:"timestamp_offsets,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// continues_run says that the clock has passed all times since the previous chunk, from cluster version 5 on.
+	ContinuesRun  bool `protobuf:"varint,5,opt,name=continues_run,json=continuesRun,proto3" json:"continues_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClockChunk) Reset() {
@@ -89,6 +91,13 @@ func (x *ClockChunk) GetTimestampOffsets() []uint32 {
 		return x.TimestampOffsets
 	}
 	return nil
+}
+
+func (x *ClockChunk) GetContinuesRun() bool {
+	if x != nil {
+		return x.ContinuesRun
+	}
+	return false
 }
 
 // ClockSample says that timestamp was the latest until time.
@@ -220,8 +229,10 @@ type ReportClockRequest struct {
 	StepDuration int64 `protobuf:"varint,5,opt,name=step_duration,json=stepDuration,proto3" json:"step_duration,omitempty"`
 	// reading_gap_count is that of the last reply.
 	ReadingGapCount uint64 `protobuf:"varint,6,opt,name=reading_gap_count,json=readingGapCount,proto3" json:"reading_gap_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// leader_time_age is the microseconds for which the sender has continued leader_time.
+	LeaderTimeAge int64 `protobuf:"varint,7,opt,name=leader_time_age,json=leaderTimeAge,proto3" json:"leader_time_age,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportClockRequest) Reset() {
@@ -292,6 +303,13 @@ func (x *ReportClockRequest) GetStepDuration() int64 {
 func (x *ReportClockRequest) GetReadingGapCount() uint64 {
 	if x != nil {
 		return x.ReadingGapCount
+	}
+	return 0
+}
+
+func (x *ReportClockRequest) GetLeaderTimeAge() int64 {
+	if x != nil {
+		return x.LeaderTimeAge
 	}
 	return 0
 }
@@ -706,13 +724,14 @@ var File_internal_api_metapb_history_proto protoreflect.FileDescriptor
 const file_internal_api_metapb_history_proto_rawDesc = "" +
 	"\n" +
 	"!internal/api/metapb/history.proto\x12\n" +
-	"ordex.meta\x1a!internal/api/metapb/records.proto\"\xa0\x01\n" +
+	"ordex.meta\x1a!internal/api/metapb/records.proto\"\xc5\x01\n" +
 	"\n" +
 	"ClockChunk\x12\x1b\n" +
 	"\tbase_time\x18\x01 \x01(\x03R\bbaseTime\x12%\n" +
 	"\x0ebase_timestamp\x18\x02 \x01(\x04R\rbaseTimestamp\x12!\n" +
 	"\ftime_offsets\x18\x03 \x03(\rR\vtimeOffsets\x12+\n" +
-	"\x11timestamp_offsets\x18\x04 \x03(\rR\x10timestampOffsets\"?\n" +
+	"\x11timestamp_offsets\x18\x04 \x03(\rR\x10timestampOffsets\x12#\n" +
+	"\rcontinues_run\x18\x05 \x01(\bR\fcontinuesRun\"?\n" +
 	"\vClockSample\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"n\n" +
@@ -720,7 +739,7 @@ const file_internal_api_metapb_history_proto_rawDesc = "" +
 	"\n" +
 	"start_time\x18\x01 \x01(\x03R\tstartTime\x12\x19\n" +
 	"\bend_time\x18\x02 \x01(\x03R\aendTime\x12(\n" +
-	"\x10first_log_number\x18\x03 \x01(\x04R\x0efirstLogNumber\"\x90\x02\n" +
+	"\x10first_log_number\x18\x03 \x01(\x04R\x0efirstLogNumber\"\xb8\x02\n" +
 	"\x12ReportClockRequest\x12\x1f\n" +
 	"\vleader_term\x18\x01 \x01(\x04R\n" +
 	"leaderTerm\x12\x1f\n" +
@@ -729,7 +748,8 @@ const file_internal_api_metapb_history_proto_rawDesc = "" +
 	"\x10has_forward_step\x18\x03 \x01(\bR\x0ehasForwardStep\x12=\n" +
 	"\x0frepeated_period\x18\x04 \x01(\v2\x14.ordex.meta.ClockRunR\x0erepeatedPeriod\x12#\n" +
 	"\rstep_duration\x18\x05 \x01(\x03R\fstepDuration\x12*\n" +
-	"\x11reading_gap_count\x18\x06 \x01(\x04R\x0freadingGapCount\"f\n" +
+	"\x11reading_gap_count\x18\x06 \x01(\x04R\x0freadingGapCount\x12&\n" +
+	"\x0fleader_time_age\x18\a \x01(\x03R\rleaderTimeAge\"f\n" +
 	"\x10ReportClockReply\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12*\n" +

@@ -20,6 +20,8 @@ const (
 	// An entry of sampledFormatVersion has samples of sampleBytes and their 16-bit count between the request and the wall time.
 	sampledFormatVersion, sampleBytes, sampleCountBytes = 3, 16, 2
 	maxEntrySampleCount                                 = 1024
+	// continuesRunFlag is a bit of an encoded sample's timestamp.
+	continuesRunFlag = 1 << 63
 	// A request above maxSampledRequestBytes carries no samples, so that they never make it too large.
 	maxSampledRequestBytes = 1 << 20
 )
@@ -90,8 +92,9 @@ func (t *commitTimer) measure(timestamps []uint64, proposed []commitclock.Sample
 	}
 	wallTime := t.readLocked()
 	for _, timestamp := range timestamps {
-		for _, sampleTime := range slices.Concat(t.stepTimes, t.reportedTimes) {
-			t.samples = append(t.samples, commitclock.Sample{Time: sampleTime, Timestamp: timestamp})
+		for index, sampleTime := range slices.Concat(t.stepTimes, t.reportedTimes) {
+			isReportedEnd := index == len(t.stepTimes)+1
+			t.samples = append(t.samples, commitclock.Sample{Time: sampleTime, Timestamp: timestamp, ContinuesRun: isReportedEnd})
 		}
 		t.samples = append(t.samples, commitclock.Sample{Time: wallTime, Timestamp: timestamp})
 		t.stepTimes, t.reportedTimes = nil, nil
@@ -127,6 +130,9 @@ func (m *Machine) WrapSampledCommand(method transport.Method, request []byte) []
 	unsent = unsent[:min(len(unsent), maxEntrySampleCount)]
 	trailer := make([]byte, 0, len(unsent)*sampleBytes+sampleCountBytes+wallTimeBytes)
 	for _, sample := range unsent {
+		if sample.ContinuesRun {
+			sample.Timestamp |= continuesRunFlag
+		}
 		trailer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(trailer, uint64(sample.Time)), sample.Timestamp)
 	}
 	t.sentCount += len(unsent)
@@ -146,7 +152,10 @@ func cutSamples(data []byte) (rest []byte, samples []commitclock.Sample) {
 		return nil, nil
 	}
 	for encoded := range slices.Chunk(data[start:end], sampleBytes) {
-		samples = append(samples, commitclock.Sample{Time: int64(binary.LittleEndian.Uint64(encoded)), Timestamp: binary.LittleEndian.Uint64(encoded[8:])})
+		timestamp := binary.LittleEndian.Uint64(encoded[8:])
+		samples = append(samples, commitclock.Sample{
+			Time: int64(binary.LittleEndian.Uint64(encoded)), Timestamp: timestamp &^ continuesRunFlag, ContinuesRun: timestamp&continuesRunFlag != 0,
+		})
 	}
 	return data[:start], samples
 }

@@ -115,6 +115,58 @@ func TestStepBackDuringDowntimeOfMetaIsRefused(t *testing.T) {
 	}
 }
 
+func TestStepBackDuringLongDowntimeOfMetaIsRefused(t *testing.T) {
+	runClockReportTest(t, func(s *shop) {
+		var readTimes []time.Time
+		restartNodesAfter(s.metas, func() {
+			for _, delay := range []time.Duration{5 * time.Second, 70 * time.Second, 70 * time.Second} {
+				time.Sleep(delay)
+				readTimes = append(readTimes, time.Now())
+			}
+			s.clockOffset.Store(int64(-160 * time.Second))
+		})
+		s.waitUntil(progress, s.checkHealth)
+		time.Sleep(160 * time.Second)
+		for _, readTime := range readTimes {
+			s.requireAmbiguousAfterCommit(readTime)
+		}
+		_, err := s.readAfterCommit(readTimes[2].Add(30 * time.Second))
+		require.NoError(s.t, err)
+	})
+}
+
+func TestLongForwardStepDuringDowntimeOfMetaRefusesOnlyThePassedTimes(t *testing.T) {
+	runClockReportTest(t, func(s *shop) {
+		reporter, stop := s.startClockReporter(&s.clockOffset)
+		defer stop()
+		var readTime time.Time
+		restartNodesAfter(s.metas, func() {
+			s.clockOffset.Store(int64(200 * time.Second))
+			readTime = reporter.ReadTime()
+			time.Sleep(90 * time.Second)
+			s.clockOffset.Store(0)
+		})
+		time.Sleep(time.Until(readTime))
+		s.requireAmbiguousAfterCommit(readTime)
+		_, err := s.readAfterCommit(readTime.Add(-time.Minute))
+		require.NoError(s.t, err)
+	})
+}
+
+func TestLongDowntimeOfMetaWithoutAStepRefusesNoLaterTime(t *testing.T) {
+	runClockReportTest(t, func(s *shop) {
+		restartNodesAfter(s.metas, func() { time.Sleep(145 * time.Second) })
+		s.waitUntil(progress, s.checkHealth)
+		s.connect(0).execute("UPDATE accounts SET balance = 2")
+		time.Sleep(time.Millisecond)
+		readTime := time.Now()
+		time.Sleep(time.Millisecond)
+		rows, err := s.readAfterCommit(readTime)
+		require.NoError(s.t, err)
+		require.Equal(s.t, []row{{2}, {2}, {2}}, rows)
+	})
+}
+
 func TestUndoneStepOfOnlyAnIsolatedGatewayRefusesNoTime(t *testing.T) {
 	runClockReportTest(t, func(s *shop) {
 		var offset atomic.Int64
