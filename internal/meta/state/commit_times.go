@@ -30,6 +30,9 @@ const (
 // times its predecessor's clock has passed.
 const IdleEntryInterval = time.Second
 
+// A larger step forward than maxUnsampledJump can make a gap with the idle time before it. The next run must then begin at the step.
+const maxUnsampledJump = commitclock.MaxRegularGap / 4
+
 // commitTimer is what a member has measured as the leader. It is not replicated.
 type commitTimer struct {
 	readWallClock func() time.Time
@@ -43,7 +46,9 @@ type commitTimer struct {
 	lastEndTime  time.Time
 	// readingGapCount counts the readings of the wall clock that came over maxRegularReadingGap after the previous one.
 	readingGapCount uint64
-	// stepTimes are the times of samples that reveal a step back, for the next commit.
+	// jumpTimes is empty, or has the earliest time at which the clock can have continued after a large step forward, for the next commit.
+	jumpTimes []int64
+	// stepTimes are the times of samples that reveal a step back, and follow jumpTimes.
 	stepTimes []int64
 	// reportedTimes follow stepTimes, for the period that other nodes have reported (clock_reports.go).
 	reportedTimes []int64
@@ -58,7 +63,7 @@ type commitTimer struct {
 	samplesAdded chan struct{}
 }
 
-// readLocked returns the wall time, and notes whether the clock has been set back since the previous call.
+// readLocked returns the wall time, and notes whether the clock has been set back or has jumped since the previous call.
 func (t *commitTimer) readLocked() int64 {
 	startTime := time.Now()
 	wallTime := t.readWallClock().UnixMicro()
@@ -69,6 +74,8 @@ func (t *commitTimer) readLocked() int64 {
 		stepTimes := slices.Concat(t.stepTimes, []int64{expectedTime, t.lastWallTime - step})
 		// Several steps count as one, since an interval of the change log must hold all samples of a timestamp.
 		t.stepTimes = []int64{slices.Max(stepTimes), slices.Min(stepTimes)}
+	} else if !t.lastEndTime.IsZero() && -step > maxUnsampledJump && len(t.jumpTimes)+len(t.stepTimes) == 0 {
+		t.jumpTimes = []int64{t.lastWallTime - step}
 	}
 	endTime := time.Now()
 	if endTime.Sub(t.lastEndTime) > maxRegularReadingGap {
@@ -92,12 +99,12 @@ func (t *commitTimer) measure(timestamps []uint64, proposed []commitclock.Sample
 	}
 	wallTime := t.readLocked()
 	for _, timestamp := range timestamps {
-		for index, sampleTime := range slices.Concat(t.stepTimes, t.reportedTimes) {
-			isReportedEnd := index == len(t.stepTimes)+1
+		for index, sampleTime := range slices.Concat(t.jumpTimes, t.stepTimes, t.reportedTimes) {
+			isReportedEnd := index == len(t.jumpTimes)+len(t.stepTimes)+1
 			t.samples = append(t.samples, commitclock.Sample{Time: sampleTime, Timestamp: timestamp, ContinuesRun: isReportedEnd})
 		}
 		t.samples = append(t.samples, commitclock.Sample{Time: wallTime, Timestamp: timestamp})
-		t.stepTimes, t.reportedTimes = nil, nil
+		t.jumpTimes, t.stepTimes, t.reportedTimes = nil, nil, nil
 	}
 	select {
 	case t.samplesAdded <- struct{}{}:
@@ -196,7 +203,7 @@ func (m *Machine) getClockLocked(timestamp uint64) *commitclock.Clock {
 }
 
 // ObservePresent returns the applied timestamp with the wall time, and the term of the last applied entry. If hasStep, the clock
-// has been set back, and only a commit can record that.
+// has been set back or has jumped, and only a commit can record that.
 func (m *Machine) ObservePresent() (present commitclock.Sample, term uint64, hasStep bool) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
@@ -204,9 +211,9 @@ func (m *Machine) ObservePresent() (present commitclock.Sample, term uint64, has
 	defer m.timer.mutex.Unlock()
 	present = commitclock.Sample{Time: m.timer.readLocked(), Timestamp: m.state.view.Timestamp}
 	if version.Cluster(m.state.clusterVersion) < version.Correctness {
-		m.timer.stepTimes = nil
+		m.timer.jumpTimes, m.timer.stepTimes = nil, nil
 	}
-	return present, m.state.applied.Term, len(m.timer.stepTimes)+len(m.timer.reportedTimes) > 0
+	return present, m.state.applied.Term, len(m.timer.jumpTimes)+len(m.timer.stepTimes)+len(m.timer.reportedTimes) > 0
 }
 
 // ListClockChunks returns the samples of the commit clock.

@@ -43,7 +43,7 @@ func (m *Machine) ObserveAppend(data []byte) {
 func (t *commitTimer) beginTerm(past *history) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.lastEndTime, t.stepTimes, t.samples, t.sentCount = time.Time{}, nil, nil, 0
+	t.lastEndTime, t.jumpTimes, t.stepTimes, t.samples, t.sentCount = time.Time{}, nil, nil, nil, 0
 	now, maxIgnoredStep := time.Now(), commitclock.MaxIgnoredStep.Microseconds()
 	wallTime := t.readLocked()
 	t.termStartTime, t.termStartWallTime, t.ambiguousEndTime, t.reportedTimes = now, wallTime, wallTime, nil

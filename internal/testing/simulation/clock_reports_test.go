@@ -153,6 +153,21 @@ func TestLongForwardStepDuringDowntimeOfMetaRefusesOnlyThePassedTimes(t *testing
 	})
 }
 
+func TestFirstTimeAfterAnUndoneJumpIsRefused(t *testing.T) {
+	for _, duration := range []time.Duration{0, 5 * time.Second} {
+		runClockReportTest(t, func(s *shop) {
+			reporter, stop := s.startClockReporter(&s.clockOffset)
+			defer stop()
+			s.clockOffset.Store(int64(100 * time.Second))
+			readTime := reporter.ReadTime()
+			time.Sleep(duration)
+			s.clockOffset.Store(0)
+			time.Sleep(80 * time.Second)
+			s.requireAmbiguousAfterCommit(readTime)
+		})
+	}
+}
+
 func TestLongDowntimeOfMetaWithoutAStepRefusesNoLaterTime(t *testing.T) {
 	runClockReportTest(t, func(s *shop) {
 		restartNodesAfter(s.metas, func() { time.Sleep(145 * time.Second) })
