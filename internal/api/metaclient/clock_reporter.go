@@ -101,8 +101,16 @@ func (r *ClockReporter) reportLocked(ctx context.Context, seenTime time.Time, se
 		}
 		r.maxOffset, r.stepTime, r.maxOffsetTime, r.reportedOffset = offset, wallTime, wallTime, min(r.reportedOffset, offset)
 	}
-	if r.sendReport(ctx, hasForwardStep) == nil {
-		r.reportedOffset, r.maxOffset, r.repeatedPeriod = offset, offset, nil
+	if r.sendReport(ctx, hasForwardStep) != nil {
+		return
+	}
+	r.repeatedPeriod = nil
+	// The leader may have read its clock only after a step back during the call, so a forward step then stays unreported.
+	if _, replyOffset := r.readMaxOffset(); replyOffset >= offset-maxIgnoredStepMicroseconds {
+		r.reportedOffset, r.maxOffset = offset, offset
+	} else if r.leaderClock != nil {
+		// No leader has this count, so none assumes that it has seen a step from before its reply.
+		r.leaderClock.ReadingGapCount = 0
 	}
 }
 

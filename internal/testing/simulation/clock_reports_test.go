@@ -85,6 +85,16 @@ func TestForwardStepThatIsUndoneAtOnceIsRefused(t *testing.T) {
 	})
 }
 
+func TestForwardStepThatIsUndoneDuringItsReportIsRefused(t *testing.T) {
+	runClockReportTest(t, func(s *shop) {
+		reporter, stop := s.startClockReporter(&s.clockOffset)
+		defer stop()
+		s.clockOffset.Store(int64(20 * time.Second))
+		time.AfterFunc(time.Microsecond, func() { s.clockOffset.Store(0) })
+		s.requireAmbiguousAfterCommit(reporter.ReadTime())
+	})
+}
+
 func TestForwardStepDuringDowntimeOfMetaIsRefused(t *testing.T) {
 	runClockReportTest(t, func(s *shop) {
 		reporter, stop := s.startClockReporter(&s.clockOffset)
