@@ -53,3 +53,16 @@ The same command, with e68a6225, which has the fixes of claims, escrow waits and
 | Checkouts, 128 clients, per second | 6,830; 7,490; 7,040 | 6,810; 6,870; 7,120 | 0.98 |
 | First export after the load, thousand rows/s | 349; 426; 514 | 425; 447; 464 | 1.05 |
 | A later export, thousand rows/s | 764; 686; 883 | 686; 626; 627 | 0.82 |
+
+The same command, with 57cc351e, which has the reports of clocks and the fixes of volatile calls. The host withheld under 3 s of CPU in each run.
+
+| Measure | f912c521 | 57cc351e | Ratio of the medians |
+| --- | --- | --- | --: |
+| `peak`, goodput, reads/s | 27,000; 32,500; 27,100 | 21,100; 4,350; 27,400 | 0.78 |
+| The same for PostgreSQL in that run | 35,000; 32,300; 31,400 | 30,500; 29,600; 32,400 | 0.94 |
+| Checkouts, 16 clients, per second | 1,690; 1,810; 1,710 | 1,650; 1,780; 1,720 | 1.01 |
+| Checkouts, 128 clients, per second | 6,640; 6,880; 6,950 | 6,870; 6,950; 6,860 | 1.00 |
+| First export after the load, thousand rows/s | 425; 375; 389 | 404; 410; 433 | 1.05 |
+| A later export, thousand rows/s | 793; 725; 771 | 659; 663; 670 | 0.86 |
+
+The 4,350 resembles the 4,450 above. So `peak` collapsed on a quiet host in 2 of the 16 runs with fixes, and in none of the 16 of f912c521. Its cause was not traced.
