@@ -9,4 +9,4 @@
   one of 20 concurrent updates of 20,000 terms got 53000, although all had fitted.
 - **Measured:** Those 40 inserts peak at 71 MiB, and 8 succeed instead of 7. Alone, rows of 200,000, 280,000 and 400,000 terms have the same outcomes as before.
 - **Test:** `TestManyTermsAreReservedBeforeTheirEntries`, and `TestEstimateOfTermsDoesNotRefuseRowThatFits` for the bound.
-- **Cost:** Terms above 64 KiB are generated twice. An update that changes few of them briefly reserves as if it changed all, so it can wait or get 53000 in a full pool.
+- **Cost:** Terms above 64 KiB are generated twice. The estimate includes repeated terms, so a write can wait or get 53000 in a full pool sooner than before. [An update reserves less](gin-estimate-refuses-concurrent-updates.md).

@@ -34,8 +34,19 @@ func (w *Writer) replaceTerms(index *catalog.Index, oldRow, newRow []types.Datum
 	if newRow != nil {
 		w.value = layout.AppendValue(w.value[:0], newRow)
 	}
-	// One reservation covers the worst case, because a statement that already holds memory may wait only briefly for more.
-	pendingBytes := w.estimateTermBytes(layout, oldRow, oldSize, 0) + w.estimateTermBytes(layout, newRow, newSize, len(w.value))
+	// The two rows share the entries of their common terms if they have one primary key.
+	sharesEntries := false
+	if oldRow != nil && newRow != nil {
+		w.oldKey, w.key = layout.AppendTermKey(w.oldKey[:0], encoding.EveryRowTerm, oldRow), layout.AppendTermKey(w.key[:0], encoding.EveryRowTerm, newRow)
+		sharesEntries = bytes.Equal(w.oldKey, w.key)
+	}
+	// One reservation covers the row, because a statement that already holds memory may wait only briefly for more.
+	oldBytes, newBytes := w.estimateTermBytes(layout, oldRow, oldSize, 0), w.estimateTermBytes(layout, newRow, newSize, len(w.value))
+	pendingBytes := oldBytes + newBytes
+	if sharesEntries && pendingBytes > maxUnreservedTermBytes && !w.isValueChanged(index, oldRow) {
+		// Most updates keep most entries. The lists still limit how many such rows are written at once.
+		pendingBytes = max(oldSize.GetListBytes()+newSize.GetListBytes(), oldBytes-newBytes, newBytes-oldBytes)
+	}
 	if pendingBytes > maxUnreservedTermBytes && w.host != nil {
 		if err := w.host.ReserveWrites(pendingBytes); err != nil {
 			return err
@@ -44,13 +55,9 @@ func (w *Writer) replaceTerms(index *catalog.Index, oldRow, newRow []types.Datum
 	}
 	w.oldTerms.Complete(layout, oldRow)
 	w.terms.Complete(layout, newRow)
-	// The two rows share the entries of their common terms if they have one primary key.
 	var sharedOldTerms, sharedNewTerms []string
-	if oldRow != nil && newRow != nil {
-		w.oldKey, w.key = layout.AppendTermKey(w.oldKey[:0], encoding.EveryRowTerm, oldRow), layout.AppendTermKey(w.key[:0], encoding.EveryRowTerm, newRow)
-		if bytes.Equal(w.oldKey, w.key) {
-			sharedOldTerms, sharedNewTerms = w.oldTerms.Terms, w.terms.Terms
-		}
+	if sharesEntries {
+		sharedOldTerms, sharedNewTerms = w.oldTerms.Terms, w.terms.Terms
 	}
 	for _, term := range w.oldTerms.Terms {
 		if _, isShared := slices.BinarySearch(sharedNewTerms, term); !isShared {

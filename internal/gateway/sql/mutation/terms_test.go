@@ -7,6 +7,7 @@ import (
 
 	"ordex.invalid/ordex.git/internal/api/storepb"
 	"ordex.invalid/ordex.git/internal/data/types"
+	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/mutation"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner/plannertest"
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
@@ -23,18 +24,46 @@ func (*termCountingSink) Insert(_, _ []byte)                                {}
 func (*termCountingSink) Put(_, _ []byte)                                   {}
 func (*termCountingSink) Delete([]byte)                                     {}
 
-func TestManyTermsAreReservedBeforeTheirEntries(t *testing.T) {
+func newTaggedTable(t *testing.T) *catalog.Table {
 	table, _ := plannertest.NewCatalog(t, 1, "CREATE TABLE notes (id int PRIMARY KEY, tags int[]); CREATE INDEX ON notes (tags)").GetTable("notes")
 	table.Indexes[1].IsInverted = true
 	table.BuildLayouts()
-	newRow := func(tagCount int) []types.Datum {
-		tags := make([]types.Datum, tagCount)
-		for index := range tags {
-			tags[index] = types.NewInt(int64(index))
-		}
-		return []types.Datum{types.NewInt(1), types.NewArray(tags)}
+	return table
+}
+
+func newTaggedRow(id int64, tagCount int) []types.Datum {
+	tags := make([]types.Datum, tagCount)
+	for index := range tags {
+		tags[index] = types.NewInt(int64(index))
 	}
-	small, large := newRow(10), newRow(20_000)
+	return []types.Datum{types.NewInt(id), types.NewArray(tags)}
+}
+
+// limitedHost refuses an estimate above limitBytes.
+type limitedHost struct {
+	exhaustedHost
+	limitBytes int
+}
+
+func (h limitedHost) ReserveWrites(pendingBytes int) error {
+	if pendingBytes > h.limitBytes {
+		return errNoMemory
+	}
+	return nil
+}
+
+func TestUpdateOfFewTermsDoesNotReserveAllEntries(t *testing.T) {
+	table, sink := newTaggedTable(t), &termCountingSink{}
+	writer := mutation.Writer{Sink: sink}
+	writer.SetHost(limitedHost{limitBytes: 2 << 20})
+	require.NoError(t, writer.UpdateRow(table, newTaggedRow(1, 20_000), newTaggedRow(1, 20_001)))
+	require.Equal(t, 1, sink.entryCount)
+	require.ErrorIs(t, writer.UpdateRow(table, newTaggedRow(1, 20_000), newTaggedRow(2, 20_001)), errNoMemory)
+	require.ErrorIs(t, writer.UpdateRow(table, newTaggedRow(1, 10), newTaggedRow(1, 40_000)), errNoMemory)
+}
+
+func TestManyTermsAreReservedBeforeTheirEntries(t *testing.T) {
+	table, small, large := newTaggedTable(t), newTaggedRow(1, 10), newTaggedRow(1, 20_000)
 	sink := &termCountingSink{}
 	writer := mutation.Writer{Sink: sink}
 	writer.SetHost(exhaustedHost{})
