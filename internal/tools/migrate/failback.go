@@ -212,6 +212,9 @@ func (s *session) waitForSubscription(ctx context.Context) error {
 	})
 }
 
+// sourceIdentityQuery distinguishes the current database from any other, except in a physical copy of its cluster.
+const sourceIdentityQuery = "SELECT system_identifier || '/' || oid FROM pg_control_system(), pg_database WHERE datname = current_database()"
+
 // Failback reverses a cutover that has subscribed the source. It waits until the writes of the target have stopped
 // and arrived, compares all rows, sets the source's sequences, and then lets the source accept writes instead of the target.
 func Failback(ctx context.Context, options Options, quietPeriod time.Duration) error {
@@ -231,8 +234,10 @@ func Failback(ctx context.Context, options Options, quietPeriod time.Duration) e
 			// A slot would show that the subscription is in another database.
 			if hasSlot, err := s.hasFailbackSlot(ctx); err != nil {
 				return err
-			} else if !hasSlot {
-				s.reportProgress("The migration has already failed back, and this source has neither its subscription nor its triggers")
+			} else if identity, err := queryValue[string](ctx, s.source, sourceIdentityQuery); err != nil {
+				return err
+			} else if !hasSlot && identity == s.state.sourceIdentity {
+				s.reportProgress("The migration has already failed back to this source")
 				return s.reportDeletedRows(ctx)
 			}
 		}
@@ -298,6 +303,9 @@ func (s *session) finishFailback(ctx context.Context, quietPeriod time.Duration)
 		}
 		values, err := readSequences(ctx, s.target, sequences.targetNames)
 		if err != nil {
+			return err
+		}
+		if next.sourceIdentity, err = queryValue[string](ctx, s.source, sourceIdentityQuery); err != nil {
 			return err
 		}
 		next.phase = phaseReturned

@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"fmt"
+	"net/url"
 	"strings"
 	"testing"
 
@@ -46,6 +47,18 @@ func TestCompletedFailbackCanBeRepeated(t *testing.T) {
 	f.source.Expect("INSERT INTO items DEFAULT VALUES RETURNING id", "2\nINSERT 0 1")
 	require.NoError(t, Failback(f.ctx, f.options, 0))
 	f.source.Expect("INSERT INTO items DEFAULT VALUES RETURNING id", "3\nINSERT 0 1")
+}
+
+func TestRepeatedFailbackRefusesOtherDatabase(t *testing.T) {
+	f := newFixture(t, sequenceSchema)
+	f.cutOverWithFailback()
+	require.NoError(t, Failback(f.ctx, f.options, 0))
+	otherURL, err := url.Parse(f.options.SourceDSN)
+	require.NoError(t, err)
+	otherURL.Path = "template1"
+	options := f.options
+	options.SourceDSN = otherURL.String()
+	require.ErrorContains(t, Failback(f.ctx, options, 0), "the source has no subscription")
 }
 
 func TestFailbackFollowsSchemaChangesAndUnusualTables(t *testing.T) {

@@ -23,12 +23,12 @@ const (
 	createStateTables = `CREATE SCHEMA ordex_migration;
 		CREATE TABLE ordex_migration.state (format int PRIMARY KEY, name text, phase text, applied_position bigint, changed_position bigint, stop_position bigint,
 			last_commit_position bigint DEFAULT 0, last_commit_time bigint DEFAULT 0, publication_version text DEFAULT '', access_record text DEFAULT '{}',
-			target_system_id bigint DEFAULT 0, target_position bigint DEFAULT 0);
+			target_system_id bigint DEFAULT 0, target_position bigint DEFAULT 0, source_identity text DEFAULT '');
 		CREATE TABLE ordex_migration.objects (index int PRIMARY KEY, definition text)`
 	// addStateColumns completes the state of a migration that release 0.4 has started.
 	addStateColumns = `ALTER TABLE ordex_migration.state ADD IF NOT EXISTS last_commit_position bigint DEFAULT 0,
 		ADD IF NOT EXISTS last_commit_time bigint DEFAULT 0, ADD IF NOT EXISTS publication_version text DEFAULT '', ADD IF NOT EXISTS access_record text DEFAULT '{}',
-		ADD IF NOT EXISTS target_system_id bigint DEFAULT 0, ADD IF NOT EXISTS target_position bigint DEFAULT 0`
+		ADD IF NOT EXISTS target_system_id bigint DEFAULT 0, ADD IF NOT EXISTS target_position bigint DEFAULT 0, ADD IF NOT EXISTS source_identity text DEFAULT ''`
 
 	phaseCopying = "copying"
 	// In phaseAligning, the tables are at different snapshots, or their foreign keys are being validated.
@@ -59,6 +59,8 @@ type state struct {
 	// The cluster targetSystemID had lost no row of the migration at targetPosition. Both are 0 if that is unknown.
 	targetSystemID int64
 	targetPosition pglogrepl.LSN
+	// sourceIdentity is the result of sourceIdentityQuery in the database that a failback has returned to, or "" if that is unknown.
+	sourceIdentity string
 }
 
 // commit identifies a transaction among all histories of the source.
@@ -91,11 +93,11 @@ func (s *session) insertState(ctx context.Context, history targetHistory) error 
 func (s *session) loadState(ctx context.Context, lockingClause string) error {
 	var format int
 	err := s.target.QueryRow(ctx, `SELECT format, name, phase, applied_position, changed_position, stop_position,
-		last_commit_position, last_commit_time, publication_version, target_system_id, target_position FROM ordex_migration.state `+lockingClause).Scan(
+		last_commit_position, last_commit_time, publication_version, target_system_id, target_position, source_identity FROM ordex_migration.state `+lockingClause).Scan(
 		&format, &s.state.name, &s.state.phase,
 		(*uint64)(&s.state.appliedPosition), (*uint64)(&s.state.changedPosition), (*uint64)(&s.state.stopPosition),
 		(*uint64)(&s.state.lastCommit.position), &s.state.lastCommit.unixMicroseconds, &s.state.publicationVersion,
-		&s.state.targetSystemID, (*uint64)(&s.state.targetPosition))
+		&s.state.targetSystemID, (*uint64)(&s.state.targetPosition), &s.state.sourceIdentity)
 	if hasCode(err, pgerrcode.UndefinedColumn) && lockingClause == "" {
 		if err := executeStatement(ctx, s.target, addStateColumns); err != nil {
 			return err
@@ -123,11 +125,11 @@ func (s *session) loadMigration(ctx context.Context, lockingClause string) (err 
 // replaceState fails with errStateChanged unless the stored state is s.state. It runs in the caller's transaction.
 func (s *session) replaceState(ctx context.Context, next state) error {
 	tag, err := s.target.Exec(ctx, `UPDATE ordex_migration.state SET phase = $1, applied_position = $2, changed_position = $3, stop_position = $4,
-			last_commit_position = $10, last_commit_time = $11, publication_version = $12, target_system_id = $13, target_position = $14
+			last_commit_position = $10, last_commit_time = $11, publication_version = $12, target_system_id = $13, target_position = $14, source_identity = $15
 		WHERE format = $5 AND name = $6 AND phase = $7 AND applied_position = $8 AND stop_position = $9`,
 		next.phase, int64(next.appliedPosition), int64(next.changedPosition), int64(next.stopPosition),
 		stateFormat, s.state.name, s.state.phase, int64(s.state.appliedPosition), int64(s.state.stopPosition),
-		int64(next.lastCommit.position), next.lastCommit.unixMicroseconds, next.publicationVersion, next.targetSystemID, int64(next.targetPosition))
+		int64(next.lastCommit.position), next.lastCommit.unixMicroseconds, next.publicationVersion, next.targetSystemID, int64(next.targetPosition), next.sourceIdentity)
 	if err == nil && tag.RowsAffected() != 1 {
 		return errStateChanged
 	}
