@@ -121,6 +121,16 @@ func createOwnerFunctions(ctx context.Context, source *pgx.Conn, tables []*table
 	return owners, err
 }
 
+// dropViews ends the snapshot, and drops each view in its own transaction. The source would drop all in one at the end of the session,
+// which can exhaust its lock table. After an error, the remaining views are left to that.
+func (s *snapshot) dropViews(ctx context.Context, source *pgx.Conn) {
+	for _, owner := range s.owners {
+		if owner.ViewName != "" && executeStatement(ctx, source, "ROLLBACK; BEGIN;"+skipEventTriggers+"DROP VIEW IF EXISTS "+owner.ViewName+"; COMMIT AND CHAIN") != nil {
+			return
+		}
+	}
+}
+
 // formatLeafQuery returns a query for the columns of t in its leaf leafName. clauses follow the name of the relation.
 func (s *snapshot) formatLeafQuery(t *table, leafName, clauses string) string {
 	owner, hasOwner := s.owners[leafName]

@@ -1,9 +1,13 @@
 package migrate
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ordex.invalid/ordex.git/internal/testing/clustertest"
 )
 
 // ownerSchema has tables whose planning calls get_bound. That fails the statement if it has, or can regain, the privileges of a superuser.
@@ -92,4 +96,23 @@ func TestSuperuserCopiesRowsThatTheirOwnerCannotRead(t *testing.T) {
 	require.Empty(t, f.listDifferences())
 	f.assertEqualResults("TABLE app.items", "TABLE app.amounts", "TABLE app.events", "TABLE app.shards")
 	require.NoError(t, Cutover(f.ctx, f.options, 0, ""))
+}
+
+func TestTemporaryViewsDoNotExhaustLockTable(t *testing.T) {
+	t.Parallel()
+	source := clustertest.StartPostgres(t, slices.Concat(sourceServerSettings, []string{"max_locks_per_transaction=10", "max_connections=20"})...)
+	f := newFixtureWithSource(t, source.DSN, createSchemaOwner+"CREATE TABLE items (id int PRIMARY KEY) PARTITION BY LIST (id)")
+	items := &table{}
+	for index := range 500 {
+		name := fmt.Sprintf("public.items_%d", index)
+		f.source.MustRun(fmt.Sprintf("CREATE TABLE %[1]s PARTITION OF items FOR VALUES IN (%[2]d); ALTER TABLE %[1]s OWNER TO app; REVOKE ALL ON %[1]s FROM app", name, index))
+		items.Members = append(items.Members, member{Name: name, IsLeaf: true})
+	}
+	const viewCountQuery = "SELECT count(*) FROM pg_class WHERE relpersistence = 't'"
+	opened, err := f.options.openSnapshot(f.ctx, source.DSN, sourceSettings, "SELECT", []*table{items})
+	require.NoError(t, err)
+	f.source.Expect(viewCountQuery, "1000")
+	opened.close(f.ctx)
+	f.source.WaitUntil("SELECT count(*) FROM pg_stat_activity WHERE application_name = 'ordex migrate'", "0")
+	f.source.Expect(viewCountQuery, "0")
 }

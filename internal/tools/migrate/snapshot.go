@@ -126,7 +126,9 @@ func (s *session) lockTable(ctx context.Context, t *table) (*snapshot, error) {
 // close requires that no connection is in use. It accepts nil.
 func (s *snapshot) close(ctx context.Context) {
 	for s != nil && len(s.connections) > 0 {
-		_ = (<-s.connections).Close(ctx)
+		connection := <-s.connections
+		s.dropViews(ctx, connection)
+		_ = connection.Close(ctx)
 	}
 }
 
