@@ -33,6 +33,22 @@ func (c *Client) Recover(ctx context.Context, plan *RecoveryPlan, output io.Writ
 	if err := c.beginRecovery(ctx, plan, output); err != nil {
 		return err
 	}
+	if err := c.finishRecovery(ctx, output, progress); err != nil || plan.Meta != nil {
+		return err // After meta's loss, every group was closed.
+	}
+	// A late report of a lost store can raise the required position of a group after plan, and a replica can answer only after it.
+	remaining, err := c.planGroupRecovery(ctx)
+	if err != nil {
+		return fmt.Errorf("check for other lost groups; run the command again: %w", err)
+	}
+	if len(remaining.Groups) > 0 {
+		return fmt.Errorf("the reported groups have recovered, but group %d has lost entries too; run the command again for its report", remaining.Groups[0].Survivor.GroupId)
+	}
+	return nil
+}
+
+// finishRecovery waits for the closed groups, and then verifies and opens their tables.
+func (c *Client) finishRecovery(ctx context.Context, output io.Writer, progress Progress) error {
 	status, err := waitForReopening(ctx, c.getClusterStatus, progress)
 	if status.GetRecovery() == nil {
 		return err

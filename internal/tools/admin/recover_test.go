@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -124,6 +125,36 @@ func TestRecoverContinuesFromALaggingStore(t *testing.T) {
 		f.requireConsistent()
 		assert.Equal(t, 40, f.queryInteger("SELECT count(note) FROM items"))
 		assert.Equal(t, 40, f.queryInteger("SELECT count(*) FROM items WHERE owner = 7"))
+	}
+}
+
+func TestRecoveryReportsALostGroupThatItsPlanOmits(t *testing.T) {
+	f := newFixtureWith(t, cluster.Options{MetaCount: 1, Flags: map[cluster.Role][]string{cluster.RoleMeta: {"--disable-balancer"}}})
+	// Each table is in one group, so that its verification needs no other.
+	f.execute("DROP TABLE items")
+	tableNames := []string{"first", "second", "third"}
+	for _, name := range tableNames {
+		f.execute("CREATE TABLE " + name + " AS SELECT 1 AS amount")
+	}
+	f.requireConsistent()
+	f.cluster.Stores[0].Terminate()
+	for _, name := range tableNames {
+		f.executeWithRetries("INSERT INTO " + name + " VALUES (2)")
+	}
+	for _, store := range f.cluster.Stores[1:] {
+		f.replaceDirectory(store, "")
+	}
+	f.start(f.cluster.Stores...)
+	plan := f.waitForPlan(func(plan *admin.RecoveryPlan) bool { return len(plan.Groups) == 3 })
+
+	// A late report of a lost store can raise the required position of a group after the plan has found it complete.
+	omittedID := plan.Groups[0].Survivor.GroupId
+	plan.Groups = plan.Groups[1:]
+	require.ErrorContains(t, f.Recover(t.Context(), plan, t.Output(), nil), fmt.Sprintf("group %d has lost entries too", omittedID))
+	f.runRecovery(f.waitForPlan(func(plan *admin.RecoveryPlan) bool { return len(plan.Groups) == 1 }))
+	for _, name := range tableNames {
+		f.executeWithRetries("SELECT count(*) FROM " + name)
+		assert.Equal(t, 1, f.queryInteger("SELECT sum(amount) FROM "+name))
 	}
 }
 

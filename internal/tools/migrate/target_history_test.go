@@ -34,9 +34,10 @@ func (f *fixture) recoverTarget(write func()) {
 	for _, store := range f.cluster.Stores {
 		require.NoError(f.t, store.Start())
 	}
+	// Recover leaves out unreachable groups, and fails if another group turns out to be lost, which needs a new plan.
 	require.Eventually(f.t, func() bool {
 		plan, err := client.PlanRecovery(f.ctx)
-		return err == nil && !plan.IsEmpty() && client.Recover(f.ctx, plan, io.Discard, nil) == nil
+		return err == nil && !plan.IsEmpty() && len(plan.UnreachableGroupIDs) == 0 && client.Recover(f.ctx, plan, io.Discard, nil) == nil
 	}, 2*sqltest.Timeout, 100*time.Millisecond)
 }
 
