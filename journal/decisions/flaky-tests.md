@@ -38,5 +38,6 @@ threads than cores found the most, and is also among the fastest.
 | Fault runs: no recovery within 2 minutes, twice | Probably starvation: nine clusters ran at once, at load averages of 300 and 470 on 32 cores. The same tests passed on 2 cores. | At most six run at once, and `scripts/test` runs one package per four cores. Packages that are only clients of an ordinary build are not run under `-race`. |
 | `TestAgainstPostgres/Pages`: 57,192 keys against 50,100 | The plan showed a hedge in each scan, and the keys of both replies can count. | Tests that bound keys set a hedge delay of a minute. |
 | 50 subqueries took 9 round trips against 8 | With the stores paused for 15 ms at a time, 110 executions took 7 to 10, with or without hedges. The count depends on the stores' speed. | The bound on a cluster is 20. The executor's test keeps 8, on simulated storage. |
+| `TestBlockReportsTheLossOfItsFirstClaim` got a job instead of 40001, at a load average of 400 | SIGSTOP takes effect only once its thread is scheduled, so the gateway resolved the deadlock first. A pause that is 300 ms late gave the same result. | The test waits until the gateway has stopped. |
 | None seen | Property tests drew new cases in each run (5,000 per property passed), and MinIO bound a port that had been released. | A fixed seed, and a reserved port. |
 | `TestExportOnOrdex` a third time: 12.7 MiB against 12 | The test read the allocated bytes after a collection, while the export still ran and made garbage. In one sample that was 1.5 MiB more than the collection had found live. d01c3c0 failed 1 of 10 runs with 12.1. | It takes the live bytes from the heap's goal, with the same limit. At most 10.8 MiB in 20 runs, against 11.5 in 20 before. |

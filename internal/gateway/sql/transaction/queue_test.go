@@ -277,6 +277,7 @@ func TestBlockReportsTheLossOfItsFirstClaim(t *testing.T) {
 			c.expectAfterWait(c.second, claim, "ERROR 40001", func() {
 				cluster.Gateways[0].Pause()
 				defer cluster.Gateways[0].Resume()
+				require.NoError(t, cluster.Gateways[0].WaitUntilPaused(t.Context()))
 				// The update restarts the claim.
 				c.first.MustRun("DELETE FROM jobs WHERE id = 1; UPDATE workers SET id = id; COMMIT")
 			})
