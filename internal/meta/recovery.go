@@ -251,6 +251,9 @@ func (l *leader) repeatSurvey() {
 // It can have the last copy of a discarded group, which must neither be used nor deleted.
 func (s *server) checkStoreHistory(ctx context.Context, request *metapb.RegisterStoreRequest) error {
 	recovery := s.machine.GetRecovery()
+	if recovery.GetIsMetaBehind() && s.survey.Load() == nil {
+		return metapb.ErrRetry // The search is adding groups, and may have proposed its second command already.
+	}
 	if request.StoreId == 0 || !recovery.GetHasOutdatedCatalog() || recovery.IsMetaBehind {
 		return nil
 	}

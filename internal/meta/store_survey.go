@@ -39,6 +39,8 @@ type storeSurvey struct {
 	mutex sync.Mutex
 	// reports has the last heartbeat's replicas, by store ID.
 	reports map[uint32]*replicationpb.StoreReport
+	// registrationMutex is held by each registration from its check to its outcome, and exclusively while the survey's end is proposed.
+	registrationMutex sync.RWMutex
 }
 
 // newSurveyHandler passes a request to serve during a storeSurvey, and otherwise to next.
@@ -68,7 +70,17 @@ func (s *server) catchUpWithStores(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.propose(ctx, metapb.MethodBeginRecovery, survey.buildCommand(ctx), nil)
+	command := survey.buildCommand(ctx)
+	survey.registrationMutex.Lock()
+	defer survey.registrationMutex.Unlock()
+	return s.propose(ctx, metapb.MethodBeginRecovery, command, nil)
+}
+
+// registerStore keeps a request that was checked during the survey from being applied after it, when it would get another ID.
+func (s *storeSurvey) registerStore(ctx context.Context, request *metapb.RegisterStoreRequest) (*metapb.RegisterStoreReply, error) {
+	s.registrationMutex.RLock()
+	defer s.registrationMutex.RUnlock()
+	return s.server.registerStore(ctx, request)
 }
 
 func (s *storeSurvey) lacksLiveStore() bool {
