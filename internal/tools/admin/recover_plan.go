@@ -355,7 +355,7 @@ func (p *RecoveryPlan) WriteText(output io.Writer) {
 			fmt.Fprintln(output, "  So do the tables of groups that may have moved rows to or from them, in steps that meta has lost.")
 		}
 		if p.Meta != nil {
-			fmt.Fprintln(output, "  A store that has restarted answers only once meta has recovered. Groups that were dropped since are not awaited.")
+			fmt.Fprintln(output, "  A store that has restarted answers only once meta has recovered. Groups that were dropped since are not awaited, unless release 0.4 dropped them.")
 		} else {
 			fmt.Fprintln(output, "  If their disks are lost for good, --abandon-groups continues without their rows.")
 		}
