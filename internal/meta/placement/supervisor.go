@@ -91,7 +91,7 @@ type GroupStatus struct {
 	LeaderStoreID uint32
 	// HealthyStoreIDs lists the voters that respond to the leader.
 	HealthyStoreIDs []uint32
-	// UnderReplicated is true if fewer voters respond than the group should have.
+	// UnderReplicated is true if fewer voters respond than the group should have, or a restarted store still has two voters.
 	UnderReplicated bool
 	// Problem says why the group is unavailable or is not being repaired, or is empty.
 	Problem string
@@ -164,13 +164,21 @@ func (s *Supervisor) GetGroupStatus(groupID uint32) GroupStatus {
 	// An operator may wipe a disk on seeing no under-replication, so any doubt counts.
 	healthy = slices.DeleteFunc(healthy, func(voterID uint32) bool {
 		own := group.reports[voterID]
-		return !own.GetIsVoter() || own.GetTerm() != report.GetTerm() || own.GetLeaderNodeId() != storeID || s.observations.isLost[voterID]
+		return !own.GetIsVoter() || own.GetTerm() != report.GetTerm() || own.GetLeaderNodeId() != storeID || s.observations.isLost[voterID] ||
+			hasEarlierIncarnation(report, voterID)
 	})
 	status := GroupStatus{LeaderStoreID: storeID, HealthyStoreIDs: healthy, UnderReplicated: len(healthy) < ReplicaCount}
 	if group.lacksSpace {
 		status.Problem = "no store has space for another replica"
 	}
 	return status
+}
+
+// hasEarlierIncarnation reports whether the leader's report lists storeID as a voter twice. The incarnation from before the
+// store's restart never answers but counts toward the quorum, so the group cannot lose another store until it is removed.
+func hasEarlierIncarnation(report *replicationpb.ReplicaReport, storeID uint32) bool {
+	voterIDs := report.GetVoterNodeIds()
+	return slices.Contains(voterIDs[slices.Index(voterIDs, storeID)+1:], storeID)
 }
 
 // IsSettled reports whether no replica is moving, and no new store is about to get one.
