@@ -74,8 +74,11 @@ func (h *history) buildUncertainSamples(endTime int64) []commitclock.Sample {
 	if endTime-startTime <= commitclock.MaxIgnoredStep.Microseconds() {
 		return []commitclock.Sample{last}
 	}
-	// A longer period would be a gap, which no run covers.
-	end := commitclock.Sample{Time: min(endTime, startTime+commitclock.MaxRegularGap), Timestamp: last.Timestamp}
+	end := commitclock.Sample{Time: endTime, Timestamp: last.Timestamp, ContinuesRun: true}
+	if endTime-startTime > 2*commitclock.MaxRegularGap {
+		// The rest is refused as a gap. If the clock has only jumped over it, it can pass those times later.
+		end.Time = startTime + commitclock.MaxRegularGap
+	}
 	return []commitclock.Sample{last, end, {Time: startTime, Timestamp: last.Timestamp}, end}
 }
 
