@@ -217,7 +217,7 @@ func TestRecoveryWaitsForTheSuccessorsOfTwoReplacedReplicas(t *testing.T) {
 
 			f.start(silent...)
 			f.waitUntil(func(status *admin.Status) bool { return status.LiveStoreCount == 9 })
-			f.runRecovery(f.waitForPlan(func(plan *admin.RecoveryPlan) bool { return len(plan.UnreachableGroupIDs) == 0 }))
+			f.confirmPlans(func(plan *admin.RecoveryPlan) bool { return len(plan.UnreachableGroupIDs) == 0 })
 			f.executeWithRetries("SELECT count(*) FROM items")
 			assert.Equal(t, rowCount, f.queryInteger("SELECT count(note) FROM items"))
 		})
@@ -280,13 +280,13 @@ func TestRecoveryWaitsForTheSuccessorsOfAReplacedQuorum(t *testing.T) {
 			if !scenario.replacesAll {
 				replacedIDs = replacedIDs[:2]
 			}
-			f.runRecovery(f.waitForPlan(func(plan *admin.RecoveryPlan) bool {
+			f.confirmPlans(func(plan *admin.RecoveryPlan) bool {
 				return len(plan.UnreachableGroupIDs) == 0 && !slices.ContainsFunc(plan.Groups, func(loss admin.GroupLoss) bool {
 					return slices.Contains(replacedIDs, loss.StoreID) && slices.ContainsFunc(lostGroups, func(group admin.GroupStatus) bool {
 						return group.ID == loss.Survivor.GroupId && group.RangeCount > 0
 					})
 				})
-			}))
+			})
 			f.executeWithRetries("SELECT count(*) FROM items")
 			assert.Equal(t, rowCount, f.queryInteger("SELECT count(note) FROM items"))
 		})

@@ -49,11 +49,11 @@ func (f *fixture) checkReturnOfReplacedStores(runningStores []*cluster.Process, 
 	f.waitUntil(func(status *admin.Status) bool { return status.LiveStoreCount == 9 })
 	replacedIDs, err := f.FindStores(f.t.Context(), []string{replaced[0].Address, replaced[1].Address})
 	require.NoError(f.t, err)
-	f.runRecovery(f.waitForPlan(func(plan *admin.RecoveryPlan) bool {
+	f.confirmPlans(func(plan *admin.RecoveryPlan) bool {
 		return len(plan.UnreachableGroupIDs) == 0 && !slices.ContainsFunc(plan.Groups, func(loss admin.GroupLoss) bool {
 			return loss.Survivor.GroupId == groupID && slices.Contains(replacedIDs, loss.StoreID)
 		})
-	}))
+	})
 	f.executeWithRetries("SELECT count(*) FROM items")
 	assert.Equal(f.t, rowCount, f.queryInteger("SELECT count(note) FROM items"))
 }

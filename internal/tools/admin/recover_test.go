@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -67,6 +68,28 @@ func (f *fixture) runRecovery(plan *admin.RecoveryPlan) string {
 	require.NoError(f.t, f.Recover(f.t.Context(), plan, &output, nil))
 	f.t.Log(output.String())
 	return output.String()
+}
+
+// confirmPlans runs the recovery with a plan that meets condition. A group whose replica was moving when meta was lost can have four
+// voters, and then needs a confirmation of its own. If the error names such a group and no plan has listed it, the next plan must.
+func (f *fixture) confirmPlans(condition func(*admin.RecoveryPlan) bool) {
+	pattern := regexp.MustCompile(`group (\d+) is still closed: its replicas may have been replaced`)
+	isConfirmed := map[string]bool{}
+	for expectedID := ""; ; {
+		plan := f.waitForPlan(condition)
+		for _, loss := range plan.Groups {
+			isConfirmed[fmt.Sprint(loss.Survivor.GroupId)] = true
+		}
+		require.True(f.t, expectedID == "" || isConfirmed[expectedID], "the plan omits group %s", expectedID)
+		err := f.Recover(f.t.Context(), plan, f.t.Output(), nil)
+		if err == nil {
+			return
+		}
+		match := pattern.FindStringSubmatch(err.Error())
+		require.True(f.t, match != nil && !isConfirmed[match[1]], "unexpected error: %v", err)
+		f.t.Log(err)
+		expectedID = match[1]
+	}
 }
 
 func (f *fixture) requireConsistent() {
