@@ -3,7 +3,7 @@
 - **Found by:** An independent tester of recent fixes (a model). Release 0.4 has it too.
 - **Symptom:** `check` names no `NOT NULL` that only a partition has, validated or `NOT VALID`. It reports a `CHECK` of a partition as `unsupported`.
 - **Cause:** `objects.sql` reads `attnotnull` and unvalidated `NOT NULL` constraints only of the partitioned table.
-- **Open:** No fix was attempted.
-- **Left to try:** A note of `check` for each such column. An `unsupported` object would make `start` refuse a source that it accepts today.
-- **Test:** `not_null_of_one_partition_is_omitted.py` in testing/knownbugs, an expected failure.
-- **Cost:** After the cutover, Ordex accepts a NULL that the source would refuse.
+- **Fix:** `check` reports each such column as `unsupported`, as it does a `CHECK` of a partition. A note would let `start` lose the constraint by default.
+- **Rejected, without a trial:** A `CHECK` with the partition's condition. Ordex cannot evaluate a hash partition's, and compares text in another order.
+- **Test:** `TestNotNullOfOnlyAPartitionIsUnsupported`, seen to fail without the fix.
+- **Cost:** Such a source needs the constraint on the partitioned table, or `--skip-unsupported`.

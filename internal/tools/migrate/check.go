@@ -79,6 +79,10 @@ const sourceFindingsQuery = `
 		FROM pg_class WHERE oid = ANY ($1::text[]::regclass[]) AND relkind <> 'f' AND NOT pg_has_role(relowner, 'USAGE')
 	UNION ALL SELECT 'error', 'sequence ' || name, format('role %I cannot read it', current_user), 'Grant it SELECT.'
 		FROM unnest($2::text[]) name WHERE NOT has_sequence_privilege(name, 'SELECT')
+	UNION ALL SELECT DISTINCT 'unsupported', format('column %s.%I', root.attrelid::regclass, root.attname), 'it is NOT NULL in a partition, but not in the partitioned table',
+			'Add NOT NULL or a CHECK to the partitioned table, and drop those of the partitions. Otherwise Ordex accepts NULL in it.'
+		FROM pg_attribute member JOIN pg_attribute root ON root.attrelid = pg_partition_root(member.attrelid) AND root.attname = member.attname
+		WHERE member.attrelid = ANY ($1::text[]::regclass[]) AND member.attnotnull AND NOT root.attnotnull
 	UNION ALL SELECT 'note', 'sequence ' || name, format('role %I does not own it, so the source will accept its nextval after the cutover', current_user),
 			format('Run GRANT %s TO %I.', relowner::regrole, current_user)
 		FROM unnest($2::text[]) name JOIN pg_class c ON c.oid = name::regclass WHERE NOT pg_has_role(relowner, 'USAGE')
