@@ -15,4 +15,4 @@ The two tests that wait for successors lose meta in the same state, and use it t
 
 **Test:** With the delay, the test passed in 4 of 4 runs, and all rows were intact.
 
-**Cost:** None in the product. The first command waits a minute for that group, and its error does not say that another confirmation suffices.
+**Cost:** None in the product. The first command waits a minute for that group, and then asks for another run.

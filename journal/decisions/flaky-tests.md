@@ -41,3 +41,13 @@ threads than cores found the most, and is also among the fastest.
 | `TestBlockReportsTheLossOfItsFirstClaim` got a job instead of 40001, at a load average of 400 | SIGSTOP takes effect only once its thread is scheduled, so the gateway resolved the deadlock first. A pause that is 300 ms late gave the same result. | The test waits until the gateway has stopped. |
 | None seen | Property tests drew new cases in each run (5,000 per property passed), and MinIO bound a port that had been released. | A fixed seed, and a reserved port. |
 | `TestExportOnOrdex` a third time: 12.7 MiB against 12 | The test read the allocated bytes after a collection, while the export still ran and made garbage. In one sample that was 1.5 MiB more than the collection had found live. d01c3c0 failed 1 of 10 runs with 12.1. | It takes the live bytes from the heap's goal, with the same limit. At most 10.8 MiB in 20 runs, against 11.5 in 20 before. |
+
+## Failures without a change
+
+One run of the suite on c0ea7ba0 shared 32 cores with other tests, at load averages of 400 to 600.
+
+| Failure | What is known |
+| --- | --- |
+| `TestCheckDoesNotTakeTheRangesOfAnExpiredSnapshotForEmpty`: 72000 | Its setup creates 20 indexes in one transaction, under a `--max-snapshot-age` of 5 s. |
+| `TestRollingUpgradeIsReversibleUntilItIsActivated` from 0.3: a writer committed nothing for two minutes after `admin upgrade` | Unexplained. 20 further runs passed at load averages of 140 to 250. |
+| The tests of `tools/dump` were killed | The kernel logged no lack of memory. Another test run may have signalled a reused process ID. |

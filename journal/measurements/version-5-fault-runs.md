@@ -8,8 +8,11 @@ All ran on one virtual machine with 32 cores, beside other tests. `ordex chaos` 
 | 280d9b10 | 31 of `ordex chaos`, seeds from 3002000, eight at a time | 11 failed, as below. None lost a commit or gave a wrong answer. |
 | 839e6da9 | 24 of `ordex chaos`, seeds 3002000 to 3002023, six at a time | No violation |
 | 839e6da9 | 20 of an independent history checker, 70 s each, with seed 1799545953 | No violation. That seed lost updates on 0.4. |
+| During the fixes after 3c7e0ddc | Series of two to four of `ordex chaos` | Seed 7101 failed: an import got 55000 after [a pause of its gateway](../bugs/import-fails-after-loss-of-its-table-lock.md), which is fixed. |
+| 46b7af5f | 20 of the checker, 70 s each, seeds 4100001 to 4100020 | No violation |
+| 85044f94 | 24 of `ordex chaos`, seeds 4002000 to 4002023, six at a time | No violation |
 
-Each series of `ordex chaos` was started for 100 runs, and stopped early to free the machine.
+The first three series of `ordex chaos` were started for 100 runs, and stopped early to free the machine.
 
 | Failed seeds | Cause |
 | --- | --- |
@@ -19,3 +22,12 @@ Each series of `ordex chaos` was started for 100 runs, and stopped early to free
 | 3002026 to 3002030 | The final requests did not all finish within 2 minutes. They progressed slowly, and every group was healthy. |
 
 The last two rows are the last eight runs. Just after them, the load average was 236, and the host withheld about 60% of the CPU. That is their likely cause, which was not confirmed.
+
+## The testers' scripts
+
+Of the 330 scripts that independent testers (models) had written for 0.4 and earlier releases, 328 passed on c0ea7ba0.
+
+| Script | Reason |
+| --- | --- |
+| `bulk_update_restarts_without_limit` | Its update exceeded 20 s even without concurrent writers, at a load average above 400. It passed on 46b7af5f at a lower load. |
+| `returning_stores_revive_rows_after_meta_recovery` | It expects one `--confirm` to succeed without the disks of three stores, which is now refused. It passed on 46b7af5f with two commands that had `--abandon-groups`. The first finds the lost groups, and the second reports and abandons them. |

@@ -128,7 +128,7 @@ func (r recovery) mayBeReplaced(responses []replication.Response) bool {
 func (r recovery) chooseVoters(responses []replication.Response) ([]replication.Node, error) {
 	source, found := replication.ChooseSource(responses)
 	if r.mayBeReplaced(responses) {
-		return nil, errors.New("its replicas may have been replaced in steps that meta has lost, since not all of its last stores answer")
+		return nil, errors.New("its replicas may have been replaced in steps that meta has lost, since not all of its last voters are known to answer")
 	}
 	if !found {
 		return nil, fmt.Errorf("no reachable replica holds acknowledged position %v; restart the missing stores among %v with their data",
