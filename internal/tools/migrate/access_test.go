@@ -205,10 +205,10 @@ func TestExistingRoleWithoutOtherPasswordIsAccepted(t *testing.T) {
 }
 
 func TestNotNullOfOnlyAPartitionIsUnsupported(t *testing.T) {
-	f := newFixture(t, `CREATE TABLE events (id int PRIMARY KEY, author text, title text, body text NOT NULL) PARTITION BY RANGE (id);
+	f := newFixture(t, `CREATE TABLE events (id int PRIMARY KEY, author text, title text CHECK (title IS NOT NULL), body text NOT NULL) PARTITION BY RANGE (id);
 		CREATE TABLE old_events PARTITION OF events FOR VALUES FROM (0) TO (10);
 		CREATE TABLE new_events PARTITION OF events DEFAULT PARTITION BY RANGE (id); CREATE TABLE last_events PARTITION OF new_events DEFAULT;
-		ALTER TABLE last_events ALTER author SET NOT NULL`)
+		ALTER TABLE last_events ALTER author SET NOT NULL, ALTER title SET NOT NULL`)
 	findings := slices.DeleteFunc(f.listFindings(), func(finding string) bool { return !strings.HasPrefix(finding, "unsupported") })
 	require.Equal(t, []string{"unsupported: column public.events.author"}, findings)
 }

@@ -83,6 +83,7 @@ const sourceFindingsQuery = `
 			'Add NOT NULL or a CHECK to the partitioned table, and drop those of the partitions. Otherwise Ordex accepts NULL in it.'
 		FROM pg_attribute member JOIN pg_attribute root ON root.attrelid = pg_partition_root(member.attrelid) AND root.attname = member.attname
 		WHERE member.attrelid = ANY ($1::text[]::regclass[]) AND member.attnotnull AND NOT root.attnotnull
+			AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = root.attrelid AND pg_get_constraintdef(oid) = format('CHECK ((%I IS NOT NULL))', root.attname))
 	UNION ALL SELECT 'note', 'sequence ' || name, format('role %I does not own it, so the source will accept its nextval after the cutover', current_user),
 			format('Run GRANT %s TO %I.', relowner::regrole, current_user)
 		FROM unnest($2::text[]) name JOIN pg_class c ON c.oid = name::regclass WHERE NOT pg_has_role(relowner, 'USAGE')

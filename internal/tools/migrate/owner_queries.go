@@ -124,6 +124,14 @@ func createOwnerFunctions(ctx context.Context, source *pgx.Conn, tables []*table
 // dropViews ends the snapshot, and drops each view in its own transaction. The source would drop all in one at the end of the session,
 // which can exhaust its lock table. After an error, the remaining views are left to that.
 func (s *snapshot) dropViews(ctx context.Context, source *pgx.Conn) {
+	if len(s.owners) == 0 || executeStatement(ctx, source, "ROLLBACK; BEGIN") != nil {
+		return
+	}
+	// Before version 17, DROP VIEW can fire an event trigger despite skipEventTriggers. The end of the session fires none.
+	if hasTrigger, err := queryValue[bool](ctx, source, `SELECT EXISTS (SELECT FROM pg_event_trigger WHERE current_setting('event_triggers', true) IS NULL
+		AND evtenabled IN ('A', 'R') AND coalesce('DROP VIEW' = ANY (evttags), true))`); hasTrigger || err != nil {
+		return
+	}
 	for _, owner := range s.owners {
 		if owner.ViewName != "" && executeStatement(ctx, source, "ROLLBACK; BEGIN;"+skipEventTriggers+"DROP VIEW IF EXISTS "+owner.ViewName+"; COMMIT AND CHAIN") != nil {
 			return

@@ -116,3 +116,16 @@ func TestTemporaryViewsDoNotExhaustLockTable(t *testing.T) {
 	f.source.WaitUntil("SELECT count(*) FROM pg_stat_activity WHERE application_name = 'ordex migrate'", "0")
 	f.source.Expect(viewCountQuery, "0")
 }
+
+// Only a source before version 17 can fire the trigger.
+func TestTemporaryViewsFireNoEventTriggerOnDrop(t *testing.T) {
+	f := newFixture(t, createSchemaOwner+`CREATE TABLE items (id int PRIMARY KEY); ALTER TABLE items OWNER TO app; REVOKE ALL ON items FROM app;
+		CREATE TABLE drops (id int); CREATE FUNCTION log_drop() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.drops VALUES (1); END';
+		CREATE EVENT TRIGGER log_drop ON sql_drop EXECUTE FUNCTION log_drop(); ALTER EVENT TRIGGER log_drop ENABLE ALWAYS`)
+	items := &table{Members: []member{{Name: "public.items", IsLeaf: true}}}
+	opened, err := f.options.openSnapshot(f.ctx, f.options.SourceDSN, sourceSettings, "SELECT", []*table{items})
+	require.NoError(t, err)
+	require.NotEmpty(t, opened.owners["public.items"].ViewName)
+	opened.close(f.ctx)
+	f.source.Expect("SELECT count(*) FROM drops", "0")
+}
