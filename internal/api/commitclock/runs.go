@@ -2,6 +2,7 @@ package commitclock
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"ordex.invalid/ordex.git/internal/api/metapb"
@@ -46,17 +47,36 @@ func (r *Runs) AddChunks(chunks []*metapb.ClockChunk, logNumber uint64) {
 	}
 }
 
-// FindOverlap returns the longest period around targetTime that the clock has passed more than once, or nil. Such a time names no single state.
-// The period excludes its StartTime.
+// FindOverlap returns the longest period around targetTime that the clock has passed more than once, with a gap that directly follows it, or nil.
+// Such a time names no single state. The period excludes its StartTime.
 func (r Runs) FindOverlap(targetTime int64) *metapb.ClockRun {
-	period := r.findFirstOverlap(targetTime)
-	for earlier := period; earlier != nil; earlier = r.findFirstOverlap(period.StartTime) {
+	period := r.findAmbiguousPeriod(targetTime)
+	for earlier := period; earlier != nil; earlier = r.findAmbiguousPeriod(period.StartTime) {
 		period.StartTime = earlier.StartTime
 	}
-	for later := period; later != nil; later = r.findFirstOverlap(period.EndTime + 1) {
+	for later := period; later != nil; later = r.findAmbiguousPeriod(period.EndTime + 1) {
 		period.EndTime = later.EndTime
 	}
 	return period
+}
+
+// findAmbiguousPeriod is findFirstOverlap, but also returns a gap after an overlap. A Search would give the state before that gap, which is ambiguous.
+func (r Runs) findAmbiguousPeriod(targetTime int64) *metapb.ClockRun {
+	gap := &metapb.ClockRun{StartTime: math.MinInt64, EndTime: math.MaxInt64}
+	for _, run := range r {
+		switch {
+		case run.EndTime < targetTime:
+			gap.StartTime = max(gap.StartTime, run.EndTime)
+		case run.StartTime >= targetTime:
+			gap.EndTime = min(gap.EndTime, run.StartTime)
+		default:
+			return r.findFirstOverlap(targetTime)
+		}
+	}
+	if gap.EndTime == math.MaxInt64 || r.findFirstOverlap(gap.StartTime) == nil {
+		return nil
+	}
+	return gap
 }
 
 // DescribeOverlap returns the reason for refusing a time within period, and the nearest other times.

@@ -75,11 +75,13 @@ func (h *history) buildUncertainSamples(endTime int64) []commitclock.Sample {
 		return []commitclock.Sample{last}
 	}
 	end := commitclock.Sample{Time: endTime, Timestamp: last.Timestamp, ContinuesRun: true}
-	if endTime-startTime > 2*commitclock.MaxRegularGap {
-		// The rest is refused as a gap. If the clock has only jumped over it, it can pass those times later.
-		end.Time = startTime + commitclock.MaxRegularGap
+	start := commitclock.Sample{Time: startTime, Timestamp: last.Timestamp}
+	if endTime-startTime <= 2*commitclock.MaxRegularGap {
+		return []commitclock.Sample{last, end, start, end}
 	}
-	return []commitclock.Sample{last, end, {Time: startTime, Timestamp: last.Timestamp}, end}
+	// The rest is refused as a gap. If the clock has only jumped over it, it can pass those times later.
+	end.Time = startTime + commitclock.MaxRegularGap
+	return []commitclock.Sample{last, end, start, end, {Time: endTime, Timestamp: last.Timestamp}}
 }
 
 // GetTakeoverDelay returns how long a new leader must wait until its clock is past every time that its predecessor's can have shown.

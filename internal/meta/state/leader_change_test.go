@@ -29,6 +29,9 @@ func TestAllTimesBetweenAnInterruptedCommitAndTheElectionAreRefused(t *testing.T
 				}
 			}
 			require.NotEqual(t, 1, passCount, "second %d of %d names a state", (targetTime-startTime)/second, downtimeSeconds)
+			period := runs.FindOverlap(targetTime)
+			require.Equal(t, startTime, period.GetStartTime(), "second %d of %d", (targetTime-startTime)/second, downtimeSeconds)
+			require.InDelta(t, endTime, period.GetEndTime(), 1)
 		}
 	}
 }
