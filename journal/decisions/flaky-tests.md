@@ -41,6 +41,7 @@ threads than cores found the most, and is also among the fastest.
 | `TestBlockReportsTheLossOfItsFirstClaim` got a job instead of 40001, at a load average of 400 | SIGSTOP takes effect only once its thread is scheduled, so the gateway resolved the deadlock first. A pause that is 300 ms late gave the same result. | The test waits until the gateway has stopped. |
 | None seen | Property tests drew new cases in each run (5,000 per property passed), and MinIO bound a port that had been released. | A fixed seed, and a reserved port. |
 | `TestExportOnOrdex` a third time: 12.7 MiB against 12 | The test read the allocated bytes after a collection, while the export still ran and made garbage. In one sample that was 1.5 MiB more than the collection had found live. d01c3c0 failed 1 of 10 runs with 12.1. | It takes the live bytes from the heap's goal, with the same limit. At most 10.8 MiB in 20 runs, against 11.5 in 20 before. |
+| `TestFailoverAfterACommitRefusesNoTime`: an ambiguous time, in CI and in 5 of 200 runs | A log of meta's entries showed that the crash had interrupted a commit of the garbage collector. With that excluded, 5 of 3,300 runs failed. In the one with a log of the network, a simulated delay of 69 ms had held the entry with the samples until the crash. Both refusals are correct. | The test commits just after the collector, on a network without outliers. It fails in 20 of 20 runs if the samples are sent after 100 ms. |
 
 ## Failures without a change
 

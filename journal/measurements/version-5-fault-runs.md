@@ -11,6 +11,7 @@ All ran on one virtual machine with 32 cores, beside other tests. `ordex chaos` 
 | During the fixes after 3c7e0ddc | Series of two to four of `ordex chaos` | Seed 7101 failed: an import got 55000 after [a pause of its gateway](../bugs/import-fails-after-loss-of-its-table-lock.md), which is fixed. |
 | 46b7af5f | 20 of the checker, 70 s each, seeds 4100001 to 4100020 | No violation |
 | 85044f94 | 24 of `ordex chaos`, seeds 4002000 to 4002023, six at a time | No violation |
+| 72087e7f | 100 of `ordex chaos`, seeds 4003000 to 4003099, eight at a time | No violation |
 
 The first three series of `ordex chaos` were started for 100 runs, and stopped early to free the machine.
 

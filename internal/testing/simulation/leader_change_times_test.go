@@ -85,6 +85,13 @@ func TestTimeOfACommitThatItsLeaderDidNotCompleteIsRefused(t *testing.T) {
 					startTime, endTime := a.parseNearestTimes(err)
 					a.requireReadable(tableState{startTime, before.rows}, tableState{endTime, after.rows})
 				}
+				// After a long downtime, a gap begins a minute after the commit.
+				for offset := 59 * time.Second; offset < min(downtime, 62*time.Second); offset += 500 * time.Millisecond {
+					inDowntime := tableState{time: uncertain.time.Add(offset)}
+					_, err := a.send(formatReadTime(inDowntime.time) + countRowsSQL)
+					require.ErrorContains(a.t, err, "is ambiguous")
+					require.ErrorContains(a.t, a.restore(inDowntime), "nearest unambiguous times")
+				}
 				a.requireReadable(before, a.insertRow())
 				a.requireListedTimesRestorable(2)
 			})
@@ -92,8 +99,26 @@ func TestTimeOfACommitThatItsLeaderDidNotCompleteIsRefused(t *testing.T) {
 	}
 }
 
+// waitForGarbageCollection returns just after a commit of meta's collector, whose next one is 500 ms later.
+func (a *archiveTest) waitForGarbageCollection() {
+	readTimestamp := func() uint64 {
+		status, err := a.admin.GetStatus(a.t.Context())
+		require.NoError(a.t, err)
+		return status.Timestamp
+	}
+	// The collector commits in each interval while a transaction has a record, which is for at least a second.
+	a.query("INSERT INTO t (n) VALUES (7)")
+	for timestamp := readTimestamp(); readTimestamp() == timestamp; {
+		time.Sleep(5 * time.Millisecond)
+	}
+}
+
 func TestFailoverAfterACommitRefusesNoTime(t *testing.T) {
 	runLeaderChangeTest(t, func(a *archiveTest, leader *node) {
+		// The times until the election would be ambiguous if the crash interrupted a commit of the collector, or a delayed entry with samples.
+		a.network.SetDelays(Delays{Min: 100 * time.Microsecond, MeanJitter: 500 * time.Microsecond, OutlierFactor: 1})
+		time.Sleep(time.Second)
+		a.waitForGarbageCollection()
 		before := a.insertRow()
 		time.Sleep(50 * time.Millisecond)
 		leader.crash(100)
