@@ -144,6 +144,32 @@ func (f *fixture) partitionStoresByFirstGroup() (members, others []*cluster.Proc
 	return members, others
 }
 
+// waitForRepair returns once lostStores are the only silent stores, and all groups are fully replicated without them. The counts of
+// the status do not suffice: a new store can be silent until its first heartbeat, and the leader of an idle group notices a silence after meta.
+func (f *fixture) waitForRepair(lostStores []*cluster.Process) {
+	isPending := func(store admin.StoreStatus) bool {
+		if slices.ContainsFunc(lostStores, func(lost *cluster.Process) bool { return lost.Address == store.Address }) {
+			return store.State != "silent" || store.ReplicaCount > 0
+		}
+		return store.State != "live"
+	}
+	f.waitUntil(func(status *admin.Status) bool {
+		return status.UnderReplicatedGroupCount == 0 && status.UnavailableGroupCount == 0 && !slices.ContainsFunc(status.Stores, isPending)
+	})
+}
+
+// replaceStores kills lostStores, and returns three new stores once the groups are repaired. Those start first, since the repair would
+// otherwise choose old stores if it began before them.
+func (f *fixture) replaceStores(lostStores []*cluster.Process) []*cluster.Process {
+	added, err := f.cluster.AddStores(f.t.Context(), 3)
+	require.NoError(f.t, err)
+	for _, store := range lostStores {
+		store.Kill()
+	}
+	f.waitForRepair(lostStores)
+	return added
+}
+
 func TestRecoveryNeedsAConfirmationForASingleReplicaAfterLostMoves(t *testing.T) {
 	f := newMetaLossFixture(t, 6, "--disable-balancer")
 	require.NoError(t, f.Split(t.Context(), "items", 12, nil))
@@ -191,14 +217,7 @@ func TestRecoveryWaitsForTheSuccessorsOfTwoReplacedReplicas(t *testing.T) {
 			f.stopMetaSurvivor()
 			destinations, sources := f.partitionStoresByFirstGroup()
 			replaced := destinations[:2]
-			for _, store := range replaced {
-				store.Kill()
-			}
-			added, err := f.cluster.AddStores(t.Context(), 3)
-			require.NoError(t, err)
-			f.waitUntil(func(status *admin.Status) bool {
-				return status.LiveStoreCount == 7 && status.UnderReplicatedGroupCount == 0 && status.UnavailableGroupCount == 0
-			})
+			added := f.replaceStores(replaced)
 			require.NoError(t, f.Scatter(t.Context(), "items", nil))
 			for _, member := range f.cluster.Metas[1:] {
 				member.Pause()
@@ -233,23 +252,18 @@ func TestRecoveryWaitsForTheSuccessorsOfAReplacedQuorum(t *testing.T) {
 			require.NoError(t, f.Split(t.Context(), "items", 12, nil))
 			f.stopMetaSurvivor()
 			destinations, sources := f.partitionStoresByFirstGroup()
-			waitForRepair := func(liveStoreCount int) {
-				f.waitUntil(func(status *admin.Status) bool {
-					return status.LiveStoreCount == liveStoreCount && status.UnderReplicatedGroupCount == 0 && status.UnavailableGroupCount == 0
-				})
-			}
 			for _, store := range destinations[:2] {
 				store.Pause()
 			}
 			added, err := f.cluster.AddStores(t.Context(), 3)
 			require.NoError(t, err)
-			waitForRepair(7)
+			f.waitForRepair(destinations[:2])
 			silent := slices.Concat(added, sources)
 			if scenario.replacesAll {
 				for _, store := range destinations {
 					store.Kill()
 				}
-				waitForRepair(6)
+				f.waitForRepair(destinations)
 			} else {
 				silent = append(silent, destinations[2])
 			}

@@ -17,14 +17,7 @@ import (
 func (f *fixture) checkReturnOfReplacedStores(runningStores []*cluster.Process, joinsSurvey bool) {
 	members, _ := f.partitionStoresByFirstGroup()
 	replaced, groupID := members[:2], f.getStatus().Groups[0].ID
-	for _, store := range replaced {
-		store.Kill()
-	}
-	_, err := f.cluster.AddStores(f.t.Context(), 3)
-	require.NoError(f.t, err)
-	f.waitUntil(func(status *admin.Status) bool {
-		return status.LiveStoreCount == 7 && status.UnderReplicatedGroupCount == 0 && status.UnavailableGroupCount == 0
-	})
+	f.replaceStores(replaced)
 	require.NoError(f.t, f.Scatter(f.t.Context(), "items", nil))
 	for _, member := range f.cluster.Metas[1:] {
 		member.Pause()
