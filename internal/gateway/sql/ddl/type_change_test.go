@@ -106,3 +106,14 @@ func TestQueryWithCastMatchesIndexAfterChangeBetweenTextTypes(t *testing.T) {
 	client.MustRun("ALTER TABLE tasks ALTER state TYPE varchar(9)")
 	client.Expect("INSERT INTO tasks VALUES (1, 'open'), (1, 'open') ON CONFLICT (id) WHERE state::text = 'open' DO NOTHING", "INSERT 0 1")
 }
+
+// PostgreSQL gives 42P10, since the index has a cast after the change.
+func TestQueryWithoutCastMatchesIndexAfterChangeToPaddedTextOrInteger(t *testing.T) {
+	t.Parallel()
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	const target = `(id, (CASE state WHEN 'open' THEN 1 ELSE 2 END))
+		WHERE state <> 'done' AND state IS DISTINCT FROM 'new' AND amount > 0 AND amount NOT IN (7, 8) AND (amount, id) < (9, 9)`
+	client.MustRun("CREATE TABLE tasks (id int, state text, amount numeric); CREATE UNIQUE INDEX pending ON tasks " + target)
+	client.MustRun("ALTER TABLE tasks ALTER state TYPE char(5), ALTER amount TYPE bigint")
+	client.Expect("INSERT INTO tasks VALUES (1, 'open', 1), (1, 'open', 2), (1, 'open', 7) ON CONFLICT "+target+" DO NOTHING", "INSERT 0 2")
+}

@@ -116,6 +116,10 @@ func (a *escrowAnalysis) addBound(condition expr.Expr, firstSlot int, isOfResult
 	if expr.HasColumn(limit) {
 		sum, operator, limit = limit, operator.Commute(), sum
 	}
+	// A change of type from numeric leaves this cast, which is exact.
+	if operand := expr.StripCast(sum); sum.Type() == types.Numeric && operand.Type().IsInteger() {
+		sum = operand
+	}
 	addition, terms := a.findAddition(sum, firstSlot)
 	if addition == nil || !expr.IsStatementConstant(limit) || !limit.Type().IsExactNumber() || sum.Type().IsInteger() && !limit.Type().IsInteger() {
 		return false

@@ -26,9 +26,8 @@ func RedefineForTypeChange(ctx *expr.Context, definition catalog.Definition, tab
 	}
 	simplified, removed := proto.CloneOf(root), []redundantCast(nil)
 	for _, cast := range listRedundantCasts(simplified, table) {
-		if !isIndex || !cast.isKeptInIndex(next) {
+		if !isIndex || !cast.isKeptInIndex(simplified, next) {
 			cast.node.Node, removed = cast.syntax.Arg.Node, append(removed, cast)
-			cast.keepFraction(simplified, next)
 		}
 	}
 	if len(removed) > 0 && convertForTypeChange(ctx, simplified, table, next, false) == nil {

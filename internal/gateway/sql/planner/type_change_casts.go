@@ -21,7 +21,7 @@ type typeChange struct {
 	previous, current *binder
 	// isWritten has the casts that the change has added, and their operands. Neither is cast again.
 	isWritten map[*pg.Node]bool
-	// keepsQueryMatch omits the cast of a text that becomes a char(n) beside a literal, with which queries would no longer match an index.
+	// keepsQueryMatch omits the casts of a float that only let a later change to text succeed, since queries would no longer match an index.
 	keepsQueryMatch bool
 }
 
@@ -61,7 +61,7 @@ func (c *typeChange) writeCasts(root *pg.Node) (hasChanged bool) {
 	for _, node := range slices.Backward(nodes) {
 		expansion := expandComparison(node)
 		casts := slices.Concat(c.listTextCasts(node), c.listBranchCasts(node), c.listArithmeticCasts(node), c.listArgumentCasts(node),
-			c.listRealListCasts(node), c.listComparisonCasts(node), c.listExpansionCasts(expansion))
+			c.listRealListCasts(node), c.listComparisonCasts(node), c.listCaseLiteralCasts(node), c.listExpansionCasts(expansion))
 		casts = slices.DeleteFunc(casts, func(cast implicitCast) bool { return c.isWritten[cast.operand] })
 		if len(casts) == 0 || containsNode(func(part *pg.Node) bool { return isChanged[part] }, node) {
 			continue
@@ -81,11 +81,14 @@ func (c *typeChange) writeCasts(root *pg.Node) (hasChanged bool) {
 	return len(isChanged) > 0
 }
 
-// listTextCasts returns the cast to text of a varchar before COLLATE that becomes another type, and the cast of a value before IN whose
+// listTextCasts returns the cast of a varchar before COLLATE that becomes another type, and the cast of a value before IN whose
 // new type would give the list other padding.
 func (c *typeChange) listTextCasts(node *pg.Node) []implicitCast {
 	collated, subject := node.GetCollateClause().GetArg(), node.GetAExpr().GetLexpr()
 	if oldType, newType := c.getTypes(collated); oldType.Kind == types.KindVarchar && !oldType.IsArray && !isUnpaddedText(newType) {
+		if containsNode(func(parent *pg.Node) bool { return c.comparesWithPaddedText(parent, node) }, c.root) {
+			return []implicitCast{{collated, types.Bpchar}}
+		}
 		return []implicitCast{{collated, types.Text}}
 	}
 	if oldType, newType := c.getTypes(subject); node.GetAExpr().GetKind() == pg.A_Expr_Kind_AEXPR_IN && !oldType.IsArray &&
@@ -112,12 +115,13 @@ func (c *typeChange) listBranchCasts(node *pg.Node) (casts []implicitCast) {
 		c.isBound(node) && (oldType == newType || isWidened || isUnpaddedText(oldType) && isUnpaddedText(newType)) {
 		return nil
 	}
-	// Among the text types, that of the first branch wins. In a CASE that is ELSE, whose literal or NULL has been stored as a char(n).
+	// Among the text types, that of the first branch wins. In a CASE that is ELSE, whose literal or NULL has been stored with the old type.
 	first := branches[0]
 	if node.GetCaseExpr() != nil {
 		first = node.GetCaseExpr().Defresult
 	}
-	keepsPadding := oldType.Kind == types.KindBpchar && isUnpaddedText(newType) && c.previous.nodeTypes[first] == types.Unknown
+	changesPadding := oldType.Kind == types.KindBpchar && isUnpaddedText(newType) || isUnpaddedText(oldType) && newType.Kind == types.KindBpchar
+	keepsPadding := changesPadding && c.previous.nodeTypes[first] == types.Unknown
 	for _, branch := range branches {
 		if own := c.previous.nodeTypes[branch]; own != types.Unknown && (own != oldType || keepsPadding && c.hasNewType(branch)) {
 			casts = append(casts, implicitCast{branch, oldType})
@@ -199,10 +203,11 @@ func (c *typeChange) listArgumentCasts(node *pg.Node) (casts []implicitCast) {
 	return casts
 }
 
-// listRealListCasts returns the rounding of the constants after IN, if the value before it widens from real to double precision.
+// listRealListCasts returns the rounding of the constants after IN, if the value before it changes from real to double precision or an integer.
 func (c *typeChange) listRealListCasts(node *pg.Node) (casts []implicitCast) {
 	list := node.GetAExpr()
-	if oldType, newType := c.getTypes(list.GetLexpr()); list.GetKind() != pg.A_Expr_Kind_AEXPR_IN || oldType != types.Float4 || newType != types.Float8 {
+	if oldType, newType := c.getTypes(list.GetLexpr()); list.GetKind() != pg.A_Expr_Kind_AEXPR_IN || oldType != types.Float4 ||
+		newType != types.Float8 && !newType.IsInteger() {
 		return nil
 	}
 	// A single constant is compared as by =, and so is not rounded.

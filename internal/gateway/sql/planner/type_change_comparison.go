@@ -75,6 +75,16 @@ type comparedOperand struct {
 	isArray          bool
 }
 
+func (o comparedOperand) isZero() bool {
+	constant := o.node.GetAConst().GetIval()
+	return constant != nil && constant.Ival == 0
+}
+
+// becomesInteger reports whether o was a fraction, and is an integer after the change.
+func (o comparedOperand) becomesInteger() bool {
+	return (o.oldType == types.Numeric || o.oldType.IsFloat()) && o.newType.IsInteger() && o.newType.IsExactNumber()
+}
+
 func (c *typeChange) describeOperand(node *pg.Node) comparedOperand {
 	oldType, newType := c.getTypes(node)
 	return comparedOperand{node: node, oldType: oldType, newType: newType}
@@ -114,9 +124,8 @@ func (c *typeChange) listComparisonCasts(node *pg.Node) (casts []implicitCast) {
 				other.oldType = types.Text
 			}
 			target, isNeeded := findComparisonCast(own, other)
-			if own.oldType == types.Text && own.newType.Kind == types.KindBpchar && other.oldType == types.Unknown && !own.isArray && !c.keepsQueryMatch {
-				// The literal stays a text, so a later change to varchar does not ignore trailing spaces.
-				target, isNeeded = types.Text, true
+			if !isNeeded {
+				target, isNeeded = c.findPersistentCast(own, other)
 			}
 			if own.isArray {
 				target = target.Array()
@@ -169,10 +178,8 @@ func findComparisonCast(own, other comparedOperand) (target types.Type, isNeeded
 	case own.oldType.IsInteger() && other.oldType == types.Numeric:
 		return types.Numeric, !isExact(own.newType)
 	case isExact(own.oldType) && isFloat(other.oldType):
-		// Rounding keeps the sign.
-		constant := own.node.GetAConst().GetIval()
-		isZero := constant != nil && constant.Ival == 0
-		return types.Float8, !own.newType.IsNumber() || !isFloat(own.newType) && !isFloat(other.newType) && !isZero
+		// Rounding keeps the sign. If other becomes an integer, findPersistentCast converts that instead.
+		return types.Float8, !own.newType.IsNumber() || !isFloat(own.newType) && !isFloat(other.newType) && !own.isZero() && !other.becomesInteger()
 	case own.oldType.IsArray || other.oldType.IsArray:
 	case own.oldType.Kind == types.KindVarchar && other.oldType.Kind == types.KindBpchar:
 		return other.oldType, true
@@ -182,4 +189,73 @@ func findComparisonCast(own, other comparedOperand) (target types.Type, isNeeded
 		return types.Text, !own.newType.IsText() || other.newType != types.Text
 	}
 	return types.Unknown, false
+}
+
+// findPersistentCast returns a cast that PostgreSQL adds to own since other is stored with its type, and which keeps the type of the
+// comparison through a later change. A query without a cast to text or numeric still matches an index: see logical.Prover.
+func (c *typeChange) findPersistentCast(own, other comparedOperand) (target types.Type, isNeeded bool) {
+	isLiteral := other.oldType == types.Unknown
+	switch {
+	case own.oldType == types.Text && own.newType.Kind == types.KindBpchar:
+		return types.Text, isLiteral
+	case own.oldType == types.Unknown && other.oldType == types.Float4:
+		return types.Float4, other.becomesInteger()
+	case own.oldType.IsExactNumber() && other.oldType.IsFloat():
+		return types.Float8, own.newType == types.Float4 && !c.keepsQueryMatch
+	case own.oldType == types.Float8 && own.newType == types.Numeric:
+		return types.Float8, isLiteral
+	case !own.becomesInteger():
+		return types.Unknown, false
+	case own.oldType == types.Numeric:
+		return types.Numeric, true
+	case other.isZero():
+		// The sign is the same in both types, and an escrow update can check this cast.
+		return types.Numeric, !c.keepsQueryMatch
+	}
+	return types.Float8, !other.oldType.IsFloat() || !other.newType.IsFloat() || other.node.GetList() != nil
+}
+
+// listCaseOperands returns the value after CASE, followed by those after WHEN. It returns nil for any other node.
+func listCaseOperands(node *pg.Node) []*pg.Node {
+	if node.GetCaseExpr().GetArg() == nil {
+		return nil
+	}
+	operands := []*pg.Node{node.GetCaseExpr().Arg}
+	for _, branch := range node.GetCaseExpr().Args {
+		operands = append(operands, branch.GetCaseWhen().Expr)
+	}
+	return operands
+}
+
+// listCaseLiteralCasts returns the old type of each quoted literal in CASE value WHEN, if value gains or loses its padding, or changes
+// between a float and an exact number. PostgreSQL keeps those types, but no implicit cast of the comparisons.
+func (c *typeChange) listCaseLiteralCasts(node *pg.Node) (casts []implicitCast) {
+	operands := listCaseOperands(node)
+	if operands == nil {
+		return nil
+	}
+	oldType, newType := c.getTypes(operands[0])
+	changesPadding := oldType.IsText() && newType.IsText() && isUnpaddedText(oldType) != isUnpaddedText(newType)
+	changesRounding := oldType.IsFloat() && newType.IsExactNumber() || oldType.IsExactNumber() && newType.IsFloat()
+	if !changesPadding && !changesRounding {
+		return nil
+	}
+	if oldType == types.Varchar {
+		oldType = types.Text
+	}
+	for _, operand := range operands[1:] {
+		if operand.GetAConst().GetSval() != nil {
+			casts = append(casts, implicitCast{operand, oldType})
+		}
+	}
+	return casts
+}
+
+// comparesWithPaddedText reports whether node was a comparison of operand with a char(n).
+func (c *typeChange) comparesWithPaddedText(node, operand *pg.Node) bool {
+	operator, _ := getOperatorName(node.GetAExpr().GetName())
+	_, isComparison := expr.ParseCompareOperator(operator)
+	operands := listOperands(node.GetAExpr())
+	return isComparison && slices.Contains(operands, operand) &&
+		slices.ContainsFunc(operands, func(other *pg.Node) bool { return c.previous.nodeTypes[other].Kind == types.KindBpchar })
 }

@@ -2,10 +2,10 @@ package planner
 
 import (
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
@@ -44,45 +44,25 @@ func findFullType(node *pg.Node, table *catalog.Table) types.Type {
 	return value.Type()
 }
 
-// isKeptInIndex reports whether an index keeps c in next. Between unpadded texts the cast has no effect, and a query that
-// has it still matches the index. Without a cast from or to a type such as jsonb, a key may get a type that the index cannot hold.
-func (c redundantCast) isKeptInIndex(next *catalog.Table) bool {
+// isKeptInIndex reports whether root, an expression of an index, keeps c in next. Between unpadded texts the cast mostly has no effect, and a
+// query that has it still matches the index. Without a cast from or to a type such as jsonb, a key may get a type that the index cannot hold.
+func (c redundantCast) isKeptInIndex(root *pg.Node, next *catalog.Table) bool {
 	oldType, newType := c.operandType, findFullType(c.syntax.Arg, next)
 	isOrdered := func(t types.Type) bool { return !t.IsArray && haveSameOrder(t, t) }
-	return oldType == oldType.Base() && isUnpaddedText(oldType) && isUnpaddedText(newType.Base()) ||
+	return oldType == oldType.Base() && isUnpaddedText(oldType) && isUnpaddedText(newType.Base()) && !c.affectsPadding(root, next) ||
 		!haveSameOrder(oldType, newType) && (!isOrdered(oldType) || !isOrdered(newType))
 }
 
-// keepFraction gives node, from which c was removed, the cast that PostgreSQL adds beside constants if a fraction becomes an integer in next.
-func (c redundantCast) keepFraction(root *pg.Node, next *catalog.Table) {
-	if !c.operandType.IsNumber() || c.operandType.IsInteger() || !findFullType(c.node, next).IsInteger() || !c.isComparedWithConstants(root) {
-		return
-	}
-	target := types.Float8
-	if c.operandType.Base() == types.Numeric {
-		target = types.Numeric
-	}
-	wrapInCast(c.node, target.FormatCastName())
-}
-
-// isComparedWithConstants reports whether node, a part of root, is the only operand of a comparison, BETWEEN or IN that reads a column.
-// It excludes a real beside a quoted literal or before IN, whose constants are rounded.
-func (c redundantCast) isComparedWithConstants(root *pg.Node) bool {
+// affectsPadding reports whether c, a cast to an unpadded text in root, decides if trailing spaces count. It does where a CASE compares
+// it with a char(n). After a later change to char(n), a cast to varchar also does in the argument of a function or a pattern match.
+func (c redundantCast) affectsPadding(root *pg.Node, next *catalog.Table) bool {
 	return containsNode(func(parent *pg.Node) bool {
-		operation := parent.GetAExpr()
-		operands := operation.GetRexpr().GetList().GetItems()
-		if operands == nil {
-			operator, _ := getOperatorName(operation.GetName())
-			if _, isComparison := expr.ParseCompareOperator(operator); !isComparison || operation.Kind == pg.A_Expr_Kind_AEXPR_NULLIF {
-				return false
-			}
-			operands = []*pg.Node{operation.Rexpr}
+		if operands := listCaseOperands(parent); slices.Contains(operands, c.node) {
+			return slices.ContainsFunc(operands, func(operand *pg.Node) bool { return findFullType(operand, next).Kind == types.KindBpchar })
 		}
-		operands = append(slices.Clip(operands), operation.Lexpr)
-		return slices.Contains(operands, c.node) && !slices.ContainsFunc(operands, func(operand *pg.Node) bool {
-			isRounded := c.operandType == types.Float4 && (operation.Kind == pg.A_Expr_Kind_AEXPR_IN || operand.GetAConst().GetSval() != nil)
-			return operand != c.node && (isRounded || readsColumn(operand))
-		})
+		operator, _ := getOperatorName(parent.GetAExpr().GetName())
+		isMatched := strings.Contains(operator, "~") && parent.GetAExpr().Lexpr == c.node
+		return c.operandType == types.Varchar && (isMatched || slices.Contains(parent.GetFuncCall().GetArgs(), c.node))
 	}, root)
 }
 

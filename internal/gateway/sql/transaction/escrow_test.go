@@ -42,6 +42,7 @@ func TestEscrow(t *testing.T) {
 		run  func(escrowFixture)
 	}{
 		{"options", testEscrowOptions},
+		{"change to an integer", testEscrowChecksBoundAfterChangeToInteger},
 		{"statement forms", testEscrowStatementForms},
 		{"indexes and constraints", testEscrowYieldsToIndexesAndConstraints},
 		{"results", testEscrowResultsMatchOrdinaryOnes},
@@ -98,6 +99,15 @@ func testEscrowOptions(f escrowFixture) {
 	f.a.Expect("SELECT attname, attoptions FROM pg_attribute WHERE attrelid = 'stock'::regclass AND attoptions IS NOT NULL", "quantity|{escrow=true}")
 	f.a.MustRun("BEGIN;" + takeOne)
 	f.b.Expect(takeOne, "UPDATE 1")
+}
+
+func testEscrowChecksBoundAfterChangeToInteger(f escrowFixture) {
+	const withdraw = "UPDATE stock SET balance = balance - 6 WHERE id = 1"
+	f.a.MustRun("ALTER TABLE stock ADD CHECK (balance BETWEEN 0 AND 10000)")
+	f.a.MustRun("ALTER TABLE stock ALTER balance TYPE bigint")
+	f.expectLock(withdraw, "escrow")
+	f.a.Expect(withdraw, "UPDATE 1")
+	f.a.Expect(withdraw, "ERROR 23514")
 }
 
 func testEscrowStatementForms(f escrowFixture) {

@@ -389,3 +389,97 @@ ALTER TABLE literals ALTER value TYPE int; ALTER TABLE literals ALTER value TYPE
 INSERT INTO literals VALUES ('2.1'), ('2.6')
 INSERT INTO literals VALUES ('1.5')
 DROP TABLE literals
+
+-- Each operand keeps its padding through several changes, also in an index and in a CASE.
+CREATE TABLE literals (id int DEFAULT 1, code char(3) DEFAULT 'a', value text); CREATE UNIQUE INDEX ON literals (id) WHERE value = 'a'
+ALTER TABLE literals ALTER value TYPE char(3); ALTER TABLE literals ALTER value TYPE varchar
+INSERT INTO literals (value) VALUES ('a '), ('a ')
+INSERT INTO literals (value) VALUES ('a'), ('a')
+DROP TABLE literals
+CREATE TABLE literals (id int DEFAULT 1, code char(3) DEFAULT 'a', value text); CREATE UNIQUE INDEX ON literals (id) WHERE value BETWEEN 'A' AND 'a'
+ALTER TABLE literals ALTER value TYPE char(3); ALTER TABLE literals ALTER value TYPE varchar
+INSERT INTO literals (value) VALUES ('a '), ('a ')
+INSERT INTO literals (value) VALUES ('a'), ('a')
+DROP TABLE literals
+CREATE TABLE literals (id int DEFAULT 1, code char(3) DEFAULT 'a', value text[]); CREATE UNIQUE INDEX ON literals (id) WHERE 'a' = ANY (value)
+ALTER TABLE literals ALTER value TYPE char(3)[]; ALTER TABLE literals ALTER value TYPE varchar[]
+INSERT INTO literals (value) VALUES ('{"a "}'), ('{"a "}')
+INSERT INTO literals (value) VALUES ('{a}'), ('{a}')
+DROP TABLE literals
+CREATE TABLE literals (id int DEFAULT 1, code char(3) DEFAULT 'a', value text); ALTER TABLE literals ADD CHECK (CASE value WHEN 'a' THEN true ELSE false END)
+ALTER TABLE literals ALTER value TYPE char(3); ALTER TABLE literals ALTER value TYPE varchar
+INSERT INTO literals (value) VALUES ('a ')
+INSERT INTO literals (value) VALUES ('a')
+DROP TABLE literals
+CREATE TABLE literals (id int DEFAULT 1, code char(3) DEFAULT 'a', value char(3)); ALTER TABLE literals ADD CHECK (CASE value WHEN 'a' THEN true ELSE false END)
+ALTER TABLE literals ALTER value TYPE text; ALTER TABLE literals ALTER value TYPE varchar
+INSERT INTO literals (value) VALUES ('a ')
+INSERT INTO literals (value) VALUES ('b')
+DROP TABLE literals
+CREATE TABLE literals (id int DEFAULT 1, code char(3) DEFAULT 'a', value varchar); ALTER TABLE literals ADD CHECK (CASE WHEN id = 1 THEN value ELSE 'b' END = 'a')
+ALTER TABLE literals ALTER value TYPE char(3); ALTER TABLE literals ALTER value TYPE text
+INSERT INTO literals (value) VALUES ('a ')
+INSERT INTO literals (value) VALUES ('a')
+DROP TABLE literals
+CREATE TABLE literals (id int DEFAULT 1, code char(3) DEFAULT 'a', value text); CREATE UNIQUE INDEX ON literals (id) WHERE CASE code WHEN value::text THEN true ELSE false END
+ALTER TABLE literals ALTER value TYPE varchar
+INSERT INTO literals (value) VALUES ('a '), ('a ')
+INSERT INTO literals (value) VALUES ('b'), ('b')
+DROP TABLE literals
+CREATE TABLE literals (id int DEFAULT 1, code char(3) DEFAULT 'a', value varchar); CREATE UNIQUE INDEX ON literals (id) WHERE value::varchar LIKE 'a'
+ALTER TABLE literals ALTER value TYPE text; ALTER TABLE literals ALTER value TYPE char(3)
+INSERT INTO literals (value) VALUES ('a'), ('a')
+DROP TABLE literals
+CREATE TABLE literals (id int DEFAULT 1, code char(3) DEFAULT 'a', value varchar); ALTER TABLE literals ADD CHECK (value COLLATE "C" = code)
+ALTER TABLE literals ALTER value TYPE char(3); ALTER TABLE literals ALTER value TYPE text
+INSERT INTO literals (value) VALUES ('a ')
+INSERT INTO literals (value) VALUES ('b')
+DROP TABLE literals
+
+-- A comparison keeps the type of a fraction through a change to an integer.
+CREATE TABLE literals (id int DEFAULT 1, code char(3) DEFAULT 'a', value numeric); ALTER TABLE literals ADD CHECK (value::numeric > id)
+ALTER TABLE literals ALTER value TYPE int; ALTER TABLE literals ALTER value TYPE text
+INSERT INTO literals (value) VALUES ('2.1')
+INSERT INTO literals (value) VALUES ('0.3')
+DROP TABLE literals
+CREATE TABLE literals (id int DEFAULT 1, code char(3) DEFAULT 'a', value numeric); CREATE UNIQUE INDEX ON literals (id) WHERE (value, id) > (2, 1)
+ALTER TABLE literals ALTER value TYPE int; ALTER TABLE literals ALTER value TYPE text
+INSERT INTO literals (value) VALUES ('2.1'), ('2.1')
+INSERT INTO literals (value) VALUES ('2'), ('2')
+DROP TABLE literals
+CREATE TABLE literals (id int DEFAULT 1, code char(3) DEFAULT 'a', value numeric); ALTER TABLE literals ADD CHECK (value > 2)
+ALTER TABLE literals ALTER value TYPE int; ALTER TABLE literals ALTER value TYPE real
+INSERT INTO literals (value) VALUES ('2.0000002')
+INSERT INTO literals (value) VALUES ('2.1')
+DROP TABLE literals
+CREATE TABLE literals (id int DEFAULT 1, code char(3) DEFAULT 'a', value real); ALTER TABLE literals ADD CHECK (value::real > '1')
+ALTER TABLE literals ALTER value TYPE int; ALTER TABLE literals ALTER value TYPE text
+INSERT INTO literals (value) VALUES ('2.1')
+INSERT INTO literals (value) VALUES ('1.00000001')
+INSERT INTO literals (value) VALUES ('1')
+DROP TABLE literals
+CREATE TABLE literals (id int DEFAULT 1, code char(3) DEFAULT 'a', value real); ALTER TABLE literals ADD CHECK (value::real IN (2, 2.1))
+ALTER TABLE literals ALTER value TYPE int; ALTER TABLE literals ALTER value TYPE text
+INSERT INTO literals (value) VALUES ('2.0')
+INSERT INTO literals (value) VALUES ('2.1')
+DROP TABLE literals
+CREATE TABLE literals (id int DEFAULT 1, code char(3) DEFAULT 'a', value double precision); CREATE UNIQUE INDEX ON literals (id) WHERE value IN (2, 3)
+ALTER TABLE literals ALTER value TYPE int; ALTER TABLE literals ALTER value TYPE numeric
+INSERT INTO literals (value) VALUES ('2.00000000000000000001'), ('2.00000000000000000001')
+INSERT INTO literals (value) VALUES ('2.1'), ('2.1')
+DROP TABLE literals
+CREATE TABLE literals (id int DEFAULT 1, code char(3) DEFAULT 'a', value double precision); ALTER TABLE literals ADD CHECK (CASE value WHEN '2' THEN true ELSE false END)
+ALTER TABLE literals ALTER value TYPE int; ALTER TABLE literals ALTER value TYPE numeric
+INSERT INTO literals (value) VALUES ('2.00000000000000000001')
+INSERT INTO literals (value) VALUES ('2.1')
+DROP TABLE literals
+CREATE TABLE literals (id int DEFAULT 1, code char(3) DEFAULT 'a', value double precision); ALTER TABLE literals ADD CHECK (value <= '2')
+ALTER TABLE literals ALTER value TYPE numeric
+INSERT INTO literals (value) VALUES ('2.00000000000000000001')
+INSERT INTO literals (value) VALUES ('2.1')
+DROP TABLE literals
+CREATE TABLE literals (id int DEFAULT 1, code char(3) DEFAULT 'a', value int); ALTER TABLE literals ADD CHECK (value::int = float8 '2.1')
+ALTER TABLE literals ALTER value TYPE real; ALTER TABLE literals ALTER value TYPE text
+INSERT INTO literals (value) VALUES ('2.1')
+INSERT INTO literals (value) VALUES ('2')
+DROP TABLE literals

@@ -34,6 +34,7 @@ func (p Prover) AreSame(left, right expr.Expr) bool {
 		return leftType.IsArray == rightType.IsArray && types.HaveSameRepresentation(leftType.Element(), rightType.Element()) &&
 			p.IsTrue(expr.NewIdentityTest(left, right))
 	}
+	left, right = widenComparisons(left, right)
 	if !expr.AreEqualFunc(left, right, p.areSameOperands) {
 		return false
 	}
@@ -73,6 +74,7 @@ func (p Prover) impliesTerm(condition, goal expr.Expr) bool {
 	if test, isTest := goal.(*expr.NullTest); isTest && test.IsNegated && p.rejectsNull(condition, test.Operand) {
 		return true
 	}
+	condition, goal = widenComparisons(condition, goal)
 	known, expected := matchRestriction(condition), matchRestriction(goal)
 	if known != nil && expected != nil && p.AreSame(known.subject, expected.subject) {
 		return p.isNarrower(known, expected)
@@ -128,9 +130,6 @@ func matchRestriction(condition expr.Expr) *restriction {
 	}
 	if !isValue(result.value) || result.subject.Type().IsArray {
 		return nil
-	}
-	if result.subject.Type().Base() == types.Numeric && result.value.Type().IsInteger() {
-		result.value, _ = expr.NewCast(result.value, types.Numeric, expr.Implicit) // The cast exists, and is exact.
 	}
 	if !types.HaveSameRepresentation(result.subject.Type().Element(), result.value.Type().Element()) {
 		return nil
