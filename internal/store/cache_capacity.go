@@ -44,6 +44,9 @@ func (s *server) adaptCacheCapacity(ctx context.Context) {
 			return
 		case <-collections:
 			s.updateCacheCapacity()
+		case <-s.db.GetMemtableGrowth():
+			// Memtables are outside the heap, and those that queue for a slow flush can exceed minHeadroomBytes between two collections.
+			s.shrinkCaches(minHeadroomBytes)
 		}
 	}
 }
@@ -74,6 +77,12 @@ func (s *server) resizeCachesLocked(sizeBytes int64) {
 	s.caches.SetCapacity(c.sizeBytes)
 }
 
+func (s *server) shrinkCaches(headroomBytes int64) {
+	s.capacity.mutex.Lock()
+	defer s.capacity.mutex.Unlock()
+	s.shrinkCachesLocked(headroomBytes)
+}
+
 func (s *server) shrinkCachesLocked(headroomBytes int64) {
 	c := &s.capacity
 	for c.sizeBytes > s.getMinCacheCapacityBytes() && s.getMemoryHeadroomBytes() < headroomBytes {
@@ -88,9 +97,7 @@ func (s *server) freeMemoryForRow(rowBytes int64) (hasHeadroom bool) {
 	if s.getMemoryHeadroomBytes() >= minHeadroomBytes+copyBytes {
 		return true
 	}
-	s.capacity.mutex.Lock()
-	s.shrinkCachesLocked(minHeadroomBytes + copyBytes)
-	s.capacity.mutex.Unlock()
+	s.shrinkCaches(minHeadroomBytes + copyBytes)
 	if s.getMemoryHeadroomBytes() < copyBytes {
 		debug.FreeOSMemory()
 		malloc.ReleaseFreeMemory()

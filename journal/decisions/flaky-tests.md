@@ -44,6 +44,7 @@ threads than cores found the most, and is also among the fastest.
 | `TestFailoverAfterACommitRefusesNoTime`: an ambiguous time, in CI and in 5 of 200 runs | A log of meta's entries showed that the crash had interrupted a commit of the garbage collector. With that excluded, 5 of 3,300 runs failed. In the one with a log of the network, a simulated delay of 69 ms had held the entry with the samples until the crash. Both refusals are correct. | The test commits just after the collector, on a network without outliers. It fails in 20 of 20 runs if the samples are sent after 100 ms. |
 | `TestRecoveryWaitsForTheSuccessorsOfAReplacedQuorum`: no repair within 90 s, twice in about 10 runs | It waited for 7 live stores and no under-replicated group, and then killed a group's third store before any repair. In one log, the two silent stores were new ones before their first heartbeat. In the other, meta had just missed the paused ones; by the constants, an idle group's leader takes up to 3.6 s, and meta 3 s. | It and two other tests wait until exactly the lost stores are silent and have no replica. |
 | `TestRecoveryWaitsForTheSuccessorsOfTwoReplacedReplicas` needed no confirmation, with stores that start up to 3 s late | The repair began before a new store ran, and chose an old one, which later answered with all entries. | The new stores start before the kill. |
+| `TestStoreStaysWithinItsLimitWithFullCacheAndBulkUpdate`: 203 MiB against 200, in 1 of 14 runs | The store [checked its size only after collections](../bugs/queued-memtables-exceed-store-memory.md), and its memtables grew between two. | It also checks after each MiB of writes. The test is unchanged. |
 
 ## Failures without a change
 

@@ -89,6 +89,8 @@ type DB struct {
 	purgeRepairs repairCounter
 	usesChunks   atomic.Bool
 
+	memtableGrowth chan struct{}
+
 	failOnce sync.Once
 	failed   chan struct{}
 	failure  error
@@ -97,6 +99,7 @@ type DB struct {
 // Open opens or creates the database in config.Directory.
 func Open(config Config) (*DB, error) {
 	db := &DB{failed: make(chan struct{}), ingestDirectory: filepath.Join(config.Directory, "ingest")}
+	db.memtableGrowth = make(chan struct{}, 1)
 	db.directory, db.testFS = config.Directory, config.FS
 	db.damaged.errors, db.bulkSpans.writeTimes = map[string]error{}, map[writeSpan]time.Time{}
 	db.Pacing = pacing.NewController(machine.GetCoreCount())
@@ -243,6 +246,9 @@ func (db *DB) check(err error) error {
 	}
 	return db.Fail(err)
 }
+
+// GetMemtableGrowth returns a channel for one receiver, which is signaled after each loadSampleBytes of writes.
+func (db *DB) GetMemtableGrowth() <-chan struct{} { return db.memtableGrowth }
 
 // Failed is closed after the first failure.
 func (db *DB) Failed() <-chan struct{} { return db.failed }

@@ -64,6 +64,7 @@ func (db *DB) recordWrite(byteCount int) {
 		return
 	}
 	s.writtenBytes.Store(0)
+	wait.Signal(db.memtableGrowth)
 	metrics := db.pebble.Metrics()
 	s.sublevelCount.Store(metrics.Levels[0].Sublevels)
 	s.memtableCount.Store(int32(metrics.MemTable.Count))
