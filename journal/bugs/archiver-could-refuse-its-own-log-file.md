@@ -5,4 +5,4 @@
 - **Cause:** [The check of an adopted file](archive-adopted-log-file-of-discarded-history.md) compared commit times exactly. Meta rounds them up to 250 µs, and after a million samples to a second.
 - **Fix:** It compares whole seconds.
 - **Test:** `TestRoundedCommitTimeIsNotLater`.
-- **Cost:** It misses disks that return and repeat the file's commits within the second of that file.
+- **Cost:** It misses disks that return and repeat the file's commits within the second of that file. [A later fix](archive-adopted-discarded-log-file-within-its-second.md) limits that to old commits.

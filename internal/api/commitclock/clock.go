@@ -175,9 +175,9 @@ func FindCommitTime(chunks []*metapb.ClockChunk, timestamp uint64) int64 {
 	return GetSample(chunk, sort.Search(len(chunk.TimeOffsets), func(index int) bool { return GetSample(chunk, index).Timestamp >= timestamp })-1).Time
 }
 
-// IsCommittedAfter reports whether timestamp became the latest after targetTime, even if chunks have rounded its time up to the end of a chunk.
-// Of several samples for that commit, as after a change of the leader, the earliest counts.
-func IsCommittedAfter(chunks []*metapb.ClockChunk, timestamp uint64, targetTime int64) bool {
+// IsCommittedAfter reports whether timestamp became the latest after targetTime, even if chunks have rounded its time up.
+// Of several samples for that commit, as after a change of the leader, the earliest counts. latestTimestamp must have been read after chunks.
+func IsCommittedAfter(chunks []*metapb.ClockChunk, latestTimestamp, timestamp uint64, targetTime int64) bool {
 	var earliest Sample
 	for _, chunk := range chunks {
 		for index := range chunk.TimeOffsets {
@@ -185,6 +185,10 @@ func IsCommittedAfter(chunks []*metapb.ClockChunk, timestamp uint64, targetTime 
 				earliest = sample
 			}
 		}
+	}
+	if latestTimestamp-timestamp < maxSampleCount/2 {
+		// Too few samples follow for its chunk to have been reduced.
+		return earliest.Time/resolutionMicroseconds > targetTime/resolutionMicroseconds
 	}
 	return earliest.Time/chunkMicroseconds > targetTime/chunkMicroseconds
 }

@@ -68,12 +68,14 @@ func TestRoundedCommitTimeIsNotLater(t *testing.T) {
 	clock.Add(Sample{Time: second, Timestamp: timestamp - 2})
 	clock.Add(Sample{Time: readTime - 1, Timestamp: timestamp - 1})
 	clock.Add(Sample{Time: readTime + 1, Timestamp: timestamp})
-	require.False(t, IsCommittedAfter(clock.ListChunks(), timestamp, readTime), "a merged sample")
+	require.False(t, IsCommittedAfter(clock.ListChunks(), timestamp+1, timestamp, readTime), "a merged sample")
+	require.True(t, IsCommittedAfter(clock.ListChunks(), timestamp+1, timestamp, second), "an earlier time of the same chunk")
 	for index := range int64(2 * maxSampleCount) {
 		clock.Add(Sample{Time: readTime + (index+1)*resolutionMicroseconds, Timestamp: timestamp + 1 + uint64(index)})
 	}
-	require.False(t, IsCommittedAfter(clock.ListChunks(), timestamp, readTime), "a reduced chunk")
-	require.True(t, IsCommittedAfter(clock.ListChunks(), timestamp, second-1))
+	const latestTimestamp = timestamp + 1 + 2*maxSampleCount
+	require.False(t, IsCommittedAfter(clock.ListChunks(), latestTimestamp, timestamp, readTime), "a reduced chunk")
+	require.True(t, IsCommittedAfter(clock.ListChunks(), latestTimestamp, timestamp, second-1))
 }
 
 func TestCutKeepsARunWithALongGap(t *testing.T) {

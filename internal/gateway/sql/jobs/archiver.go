@@ -243,8 +243,12 @@ func (a *archiver) checkOwnHistory(ctx context.Context, file *continuous.LogFile
 		if err != nil {
 			return err
 		}
+		view, err := a.client.RefreshView(ctx)
+		if err != nil {
+			return err
+		}
 		// Only the interval that reaches the commit has all its samples.
-		if own.Through <= after || own.Through >= through && commitclock.IsCommittedAfter(own.Clock, through, maxCommitTime) {
+		if own.Through <= after || own.Through >= through && commitclock.IsCommittedAfter(own.Clock, view.Timestamp, through, maxCommitTime) {
 			return sqlerror.Newf(pgerrcode.ObjectInUse, "log file %d has commits that the cluster lacks, so its disks have returned to an earlier state: run 'ordex backup stop'",
 				file.Progress.LogNumber)
 		}
