@@ -42,8 +42,9 @@ threads than cores found the most, and is also among the fastest.
 | None seen | Property tests drew new cases in each run (5,000 per property passed), and MinIO bound a port that had been released. | A fixed seed, and a reserved port. |
 | `TestExportOnOrdex` a third time: 12.7 MiB against 12 | The test read the allocated bytes after a collection, while the export still ran and made garbage. In one sample that was 1.5 MiB more than the collection had found live. d01c3c0 failed 1 of 10 runs with 12.1. | It takes the live bytes from the heap's goal, with the same limit. At most 10.8 MiB in 20 runs, against 11.5 in 20 before. |
 | `TestFailoverAfterACommitRefusesNoTime`: an ambiguous time, in CI and in 5 of 200 runs | A log of meta's entries showed that the crash had interrupted a commit of the garbage collector. With that excluded, 5 of 3,300 runs failed. In the one with a log of the network, a simulated delay of 69 ms had held the entry with the samples until the crash. Both refusals are correct. | The test commits just after the collector, on a network without outliers. It fails in 20 of 20 runs if the samples are sent after 100 ms. |
-| `TestRecoveryWaitsForTheSuccessorsOfAReplacedQuorum`: no repair within 90 s, twice in about 10 runs | It waited for 7 live stores and no under-replicated group, and then killed a group's third store before any repair. In one log, the two silent stores were new ones before their first heartbeat. In the other, meta had just missed the paused ones; by the constants, an idle group's leader takes up to 3.6 s, and meta 3 s. | It and two other tests wait until exactly the lost stores are silent and have no replica. |
+| `TestRecoveryWaitsForTheSuccessorsOfAReplacedQuorum`: no repair within 90 s, twice in 16 runs | It waited for 7 live stores and no under-replicated group, and then killed a group's third store before any repair. In one log, the two silent stores were new ones before their first heartbeat. In the other, meta had just missed the paused ones; by the constants, an idle group's leader takes up to 3.6 s, and meta 3 s. | It and two other tests wait until exactly the lost stores are silent and have no replica. |
 | `TestRecoveryWaitsForTheSuccessorsOfTwoReplacedReplicas` needed no confirmation, with stores that start up to 3 s late | The repair began before a new store ran, and chose an old one, which later answered with all entries. | The new stores start before the kill. |
+| The same test with a random delay: group 7 stayed unreachable, once | Placement creates a group 5 s after new stores have joined, about when the test lost meta. No store had an entry of it, so the recovery awaited it. | The three tests of replaced stores first wait until placement has settled. |
 | `TestStoreStaysWithinItsLimitWithFullCacheAndBulkUpdate`: 203 MiB against 200, in 1 of 14 runs | The store [checked its size only after collections](../bugs/queued-memtables-exceed-store-memory.md), and its memtables grew between two. | It also checks after each MiB of writes. The test is unchanged. |
 | `TestLogFileOfADiscardedHistoryIsNotAdopted`: no error, in 2 of 275 runs | The restarted cluster repeated the file's commits within the second of that file, and the archiver compared whole seconds. With the file at the start of a second, 80 of 80 runs failed. | [The archiver compares at 250 µs](../bugs/archive-adopted-discarded-log-file-within-its-second.md). The test is unchanged. |
 

@@ -167,7 +167,13 @@ func (f *fixture) replaceStores(lostStores []*cluster.Process) []*cluster.Proces
 		store.Kill()
 	}
 	f.waitForRepair(lostStores)
+	f.waitForPlacement()
 	return added
+}
+
+// waitForPlacement returns once new stores have their groups. A recovery would wait for a group that meta was creating when it was lost.
+func (f *fixture) waitForPlacement() {
+	f.waitUntil(func(status *admin.Status) bool { return status.IsBalanced })
 }
 
 func TestRecoveryNeedsAConfirmationForASingleReplicaAfterLostMoves(t *testing.T) {
@@ -267,6 +273,7 @@ func TestRecoveryWaitsForTheSuccessorsOfAReplacedQuorum(t *testing.T) {
 			} else {
 				silent = append(silent, destinations[2])
 			}
+			f.waitForPlacement()
 			require.NoError(t, f.Scatter(t.Context(), "items", nil))
 			lostGroups := f.getStatus().Groups
 			for _, store := range slices.Concat(f.cluster.Metas[1:], silent) {
