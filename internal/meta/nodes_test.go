@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"io"
 	"net"
 	"slices"
 	"strings"
@@ -59,15 +60,19 @@ func TestUpgradeWaitsForEveryNodeAndThenRefusesOldBuilds(t *testing.T) {
 		require.ErrorContains(collector, err, "store "+lastAddress+" implements cluster version")
 	}, testTimeout, describeTimeout/10)
 
-	// These sockets stand for a paused gateway that the leader has forgotten: they send the hello of the old build, and then nothing.
+	// These sockets stand for a paused gateway that the leader has forgotten: they send the hello of the old build and a ping, and then nothing.
+	pingFrame := []byte{0, 0, 0, 0, 5, 0}
 	var pausedSockets []net.Conn
 	for _, address := range metaAddresses {
 		socket, err := net.Dial("tcp", address)
 		require.NoError(t, err)
 		pausedSockets = append(pausedSockets, socket)
-		_, err = socket.Write(append([]byte{'O', 'R', 'D', 'X', byte(oldVersions.Newest), 0, byte(transport.ClassControl)}, make([]byte, 9)...))
+		hello := append([]byte{'O', 'R', 'D', 'X', byte(oldVersions.Newest), 0, byte(transport.ClassControl)}, make([]byte, 9)...)
+		// A member sends its hello before it lists the connection, and answers the ping only afterwards.
+		request := slices.Concat(hello, pingFrame)
+		_, err = socket.Write(request)
 		require.NoError(t, err)
-		_, err = socket.Read(make([]byte, 1))
+		_, err = io.ReadFull(socket, make([]byte, len(request)))
 		require.NoError(t, err)
 	}
 	lastStore.Close()

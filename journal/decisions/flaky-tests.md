@@ -45,6 +45,7 @@ threads than cores found the most, and is also among the fastest.
 | `TestRecoveryWaitsForTheSuccessorsOfAReplacedQuorum`: no repair within 90 s, twice in 16 runs | It waited for 7 live stores and no under-replicated group, and then killed a group's third store before any repair. In one log, the two silent stores were new ones before their first heartbeat. In the other, meta had just missed the paused ones; by the constants, an idle group's leader takes up to 3.6 s, and meta 3 s. | It and two other tests wait until exactly the lost stores are silent and have no replica. |
 | `TestRecoveryWaitsForTheSuccessorsOfTwoReplacedReplicas` needed no confirmation, with stores that start up to 3 s late | The repair began before a new store ran, and chose an old one, which later answered with all entries. | The new stores start before the kill. |
 | The same test with a random delay: group 7 stayed unreachable, once | Placement creates a group 5 s after new stores have joined, about when the test lost meta. No store had an entry of it, so the recovery awaited it. | The three tests of replaced stores first wait until placement has settled. |
+| `TestUpgradeWaitsForEveryNodeAndThenRefusesOldBuilds`: the upgrade ignored a paused process, in 1 of about 80 runs | A member sends its hello before it lists the connection, and the test took the hello as proof. A delay between the two gave the same failure in 4 of 4 runs. | The test also waits for the answer to a ping. 0 of 4 with the delay, and 0 of 200 without. |
 | `TestStoreStaysWithinItsLimitWithFullCacheAndBulkUpdate`: 203 MiB against 200, in 1 of 14 runs | The store [checked its size only after collections](../bugs/queued-memtables-exceed-store-memory.md), and its memtables grew between two. | It also checks after each MiB of writes. The test is unchanged. |
 | `TestLogFileOfADiscardedHistoryIsNotAdopted`: no error, in 2 of 275 runs | The restarted cluster repeated the file's commits within the second of that file, and the archiver compared whole seconds. With the file at the start of a second, 80 of 80 runs failed. | [The archiver compares at 250 µs](../bugs/archive-adopted-discarded-log-file-within-its-second.md). The test is unchanged. |
 
