@@ -166,6 +166,7 @@ SELECT json_build_object('Kind', kind, 'Name', o.name, 'Statements', statements,
 	'Owner', json_build_object('TableName', s.table_name, 'ColumnName', s.attname), 'DropStatement', CASE
 	WHEN kind IN ('type', 'sequence', 'table', 'view', 'materialized view') THEN format('DROP %s IF EXISTS %s CASCADE', kind, o.name)
 	WHEN kind = 'foreign key' THEN regexp_replace(o.name, '^((?:"[^"]*")+|[^" ]+) ON (.*)$', 'ALTER TABLE IF EXISTS \2 DROP CONSTRAINT IF EXISTS \1') END)
-FROM objects o LEFT JOIN tables t ON kind = 'table' AND t.name = o.name LEFT JOIN sequences s ON kind IN ('sequence', 'identity') AND s.name = o.name
+FROM objects o LEFT JOIN tables t ON kind = 'table' AND t.name = o.name LEFT JOIN sequences s ON s.name = o.name
+	AND (kind = 'identity' OR kind = 'sequence' AND s.attidentity = '')
 LEFT JOIN late_checks c ON c.name = CASE kind WHEN 'constraint' THEN o.name WHEN 'comment on' THEN substring(o.name FROM '^constraint (.*)') END
 ORDER BY rank, kind, o.name COLLATE "C", statements

@@ -36,7 +36,7 @@ type object struct {
 	IsAtCutover         bool   `json:",omitzero"`
 	ValidationStatement string `json:",omitzero"`
 	Table               *table
-	// Owner is the column of a sequence, or empty. Its TableName is SQL.
+	// Owner is the column of a sequence, or empty, as for a former serial sequence of an identity column. Its TableName is SQL.
 	Owner struct{ TableName, ColumnName string } `json:",omitzero"`
 	// AcceptedStatement is empty if the target refuses the object, or if it IsExisting there before the migration.
 	AcceptedStatement string

@@ -17,19 +17,26 @@ type sequenceValue struct {
 // sequencePairs has the names of each sequence in both databases, at the same index.
 type sequencePairs struct{ sourceNames, targetNames []string }
 
-// targetSequenceQuery takes the name, the table and the column of a sequence in the source. A table that the user has
-// created in the target may have its own sequence.
-const targetSequenceQuery = `SELECT coalesce(
-	(SELECT pg_get_serial_sequence($2::text, attname::text) FROM pg_attribute
-		WHERE attrelid = to_regclass($2::text) AND attname = $3::text AND (attidentity <> '' OR to_regclass($1::text) IS NULL)),
-	(SELECT seqrelid::regclass::text FROM pg_sequence WHERE seqrelid = to_regclass($1::text)), '')`
+// targetSequenceQuery takes the name, the table and the column of a sequence in the source, and whether it is an identity.
+// A table that the user has created in the target may have its own sequence, and that of the same name may belong to another column.
+// The column's identity comes first, and then the sequence of its default. A plain sequence prefers its name to the latter, since the default is migrated.
+const targetSequenceQuery = `WITH owner AS (
+		SELECT attrelid, attnum, (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = to_regclass($2::text) AND adnum = attnum) AS expression
+		FROM pg_attribute WHERE attrelid = to_regclass($2::text) AND attname = $3::text
+	), candidates AS (
+		SELECT seqrelid AS id, CASE WHEN NOT $4::boolean THEN 2 WHEN NOT EXISTS (SELECT FROM pg_depend WHERE objid = to_regclass($1::text)) THEN 5 END AS rank
+		FROM pg_sequence WHERE seqrelid = to_regclass($1::text)
+		UNION ALL SELECT objid, CASE deptype WHEN 'i' THEN 1 ELSE 4 END FROM pg_depend, owner WHERE refobjid = to_regclass($2::text) AND refobjsubid = attnum
+	), ranked AS (
+		SELECT id, least(rank, (SELECT 3 FROM owner WHERE strpos(expression, 'nextval(' || quote_literal(id::regclass::text)) > 0)) AS rank FROM candidates)
+	SELECT coalesce((SELECT id::regclass::text FROM ranked WHERE rank IS NOT NULL ORDER BY rank, id LIMIT 1), '')`
 
 func (o *object) isSequence() bool { return o.Kind == "sequence" || o.Kind == "identity" }
 
 // queryTargetSequence returns "" if the target has no sequence for o.
 func queryTargetSequence(ctx context.Context, target *pgx.Conn, o *object) (string, error) {
 	tableName := pgtype.Text{String: o.Owner.TableName, Valid: o.Owner.TableName != ""}
-	return queryValue[string](ctx, target, targetSequenceQuery, o.Name, tableName, o.Owner.ColumnName)
+	return queryValue[string](ctx, target, targetSequenceQuery, o.Name, tableName, o.Owner.ColumnName, o.Kind == "identity")
 }
 
 // listSequences returns those that are in both databases at present.
@@ -82,13 +89,14 @@ func (s *session) copySequences(ctx context.Context) error {
 	return writeSequences(ctx, s.target, pairs.targetNames, values)
 }
 
+// writeSequences gives a repeated name its last value, which is that of an identity if one is among them.
 func writeSequences(ctx context.Context, connection *pgx.Conn, names []string, values []sequenceValue) error {
 	currentValues, err := readSequences(ctx, connection, names)
 	if err != nil {
 		return err
 	}
 	for index, value := range values {
-		if value == currentValues[index] {
+		if value == currentValues[index] || slices.Contains(names[index+1:], names[index]) {
 			continue
 		}
 		if err := executeStatement(ctx, connection, "SELECT setval($1::text::regclass, $2, $3)", names[index], value.lastValue, value.isCalled); err != nil {
