@@ -7,4 +7,4 @@
 - **Fix:** A superuser's `cutover` and `failback` run with `session_replication_role = replica`. No statement drops a missing subscription. No sequence is exhausted
   in a database with an event trigger.
 - **Test:** `TestEventTriggersOfSourceDoNotStopCutover`. `TestCutoverLetsEventTriggersWrite` has a trigger that still fires.
-- **Cost:** A log of schema changes lacks those of the two commands, unless its trigger is `ENABLE ALWAYS`.
+- **Cost:** A log of schema changes lacks those of the two commands, unless its trigger is `ENABLE ALWAYS`, which [has some](enabled-always-event-trigger-stops-failback.md).

@@ -133,13 +133,6 @@ func Cutover(ctx context.Context, options Options, quietPeriod time.Duration, fa
 	return cmp.Or(err, errors.Join(recoveryError, useError))
 }
 
-// disableEventTriggers applies to the session of a superuser, and not to ENABLE ALWAYS. The writes of a trigger that logs
-// schema changes would never let the source become quiet, or equal to the target. The fence needs its own triggers, which event_triggers = off would disable too.
-func (s *session) disableEventTriggers(ctx context.Context) error {
-	return executeStatement(ctx, s.source, `SELECT set_config(name, value, false) FROM (VALUES ('session_replication_role', 'replica'), ('event_triggers', 'on')) settings (name, value)
-		WHERE current_setting('is_superuser')::boolean AND current_setting(name, true) IS NOT NULL`)
-}
-
 // validateChecks follows the cutover, since it reads all rows of the tables.
 func (s *session) validateChecks(ctx context.Context) error {
 	for _, o := range s.objects {
@@ -195,14 +188,19 @@ func (s *session) finishMigration(ctx context.Context, quietPeriod time.Duration
 	if err := s.checkLockCapacity(ctx, len(sequences.sourceNames)); err != nil {
 		return err
 	}
+	isSubscribed := false
 	prepare := func(latest activity) error {
 		if err := writeSequences(ctx, s.target, sequences.targetNames, latest.sequences); err != nil {
 			return err
 		}
-		// An earlier subscription would send back the changes that have arrived since.
+		// An earlier slot would send back the changes that have arrived since. A new subscription could fire an event trigger, whose write would be another.
+		if isSubscribed {
+			return s.replaceFailbackSlot(ctx)
+		}
 		if err := s.dropFailback(ctx); err != nil || failbackDSN == "" {
 			return err
 		}
+		isSubscribed = true
 		return s.createFailback(ctx, failbackDSN)
 	}
 	observe := func() (activity, error) { return s.observeSource(ctx, sequences.sourceNames) }

@@ -119,6 +119,32 @@ func TestCutoverLetsEventTriggersWrite(t *testing.T) {
 	f.source.Expect("DELETE FROM log", "ERROR 25006")
 }
 
+func TestFailbackSucceedsDespiteLogOfSchemaChanges(t *testing.T) {
+	const modesQuery = "SELECT evtname, evtenabled FROM pg_event_trigger WHERE evtname ~ '^log' ORDER BY 1"
+	for name, modes := range map[string][]any{"always": {"ALWAYS", "ALWAYS"}, "replica": {"REPLICA", "REPLICA"}, "mixed": {"REPLICA", ""}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, fmt.Sprintf(`CREATE TABLE changes (id serial PRIMARY KEY); CREATE TABLE prices (price numeric); INSERT INTO prices VALUES (1.0), (1.00);
+				CREATE FUNCTION log_change() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.changes DEFAULT VALUES; END';
+				CREATE EVENT TRIGGER log_change ON ddl_command_end EXECUTE FUNCTION log_change(); ALTER EVENT TRIGGER log_change ENABLE %s;
+				CREATE EVENT TRIGGER log_drop ON sql_drop EXECUTE FUNCTION log_change(); ALTER EVENT TRIGGER log_drop ENABLE %s`, modes...))
+			expectedModes := f.source.MustRun(modesQuery)
+			f.startFollowing()
+			for range 2 {
+				require.NoError(t, Cutover(f.ctx, f.options, 0, f.options.TargetDSNs[0]))
+				f.assertEqualResults("TABLE changes")
+			}
+			if name == "replica" {
+				f.source.Expect("SELECT count(*) FROM changes", "0")
+			}
+			f.target.MustRun("INSERT INTO changes DEFAULT VALUES; DELETE FROM prices WHERE price::text = '1.00'")
+			require.NoError(t, Failback(f.ctx, f.options, 0))
+			f.assertEqualResults("TABLE prices")
+			f.source.Expect(modesQuery, expectedModes)
+			f.source.MustRun("INSERT INTO changes DEFAULT VALUES")
+		})
+	}
+}
+
 func TestFailedCutoverLeavesSourceWritable(t *testing.T) {
 	f := newFixture(t, smallSchema)
 	f.startFollowing()

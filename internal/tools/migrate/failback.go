@@ -110,11 +110,27 @@ func (s *session) createFailback(ctx context.Context, dsn string) error {
 	return nil
 }
 
+// replaceFailbackSlot makes the subscription of createFailback start from now, without a statement that changes the source.
+func (s *session) replaceFailbackSlot(ctx context.Context) error {
+	// Another cutover may have dropped the subscription, or have finished.
+	isDisabled, err := queryValue[bool](ctx, s.source, "SELECT EXISTS (SELECT FROM pg_subscription WHERE subname = $1 AND NOT subenabled)", s.getFailbackName())
+	if !isDisabled {
+		return cmp.Or(err, errStateChanged)
+	}
+	if err = executeStatement(ctx, s.target, dropSlotStatement, s.getFailbackName()); err == nil {
+		err = executeStatement(ctx, s.target, "SELECT pg_create_logical_replication_slot($1, 'pgoutput')", s.getFailbackName())
+	}
+	if hasCode(err, pgerrcode.DuplicateObject, pgerrcode.UndefinedObject) {
+		return errStateChanged
+	}
+	return err
+}
+
 func (s *session) enableFailback(ctx context.Context, isRequired bool) error {
 	exists, err := s.hasFailback(ctx)
 	if exists {
 		s.reportProgress("The source follows Ordex until 'ordex migrate failback', or DROP SUBSCRIPTION %s", s.getFailbackName())
-		return executeStatement(ctx, s.source, "ALTER SUBSCRIPTION "+s.getFailbackName()+" ENABLE")
+		return s.changeSourceSchema(ctx, "ALTER SUBSCRIPTION "+s.getFailbackName()+" ENABLE")
 	}
 	if err == nil && isRequired {
 		return errors.New("the cutover is complete, and has no failback: the writes since then can no longer be sent to the source")

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/jackc/pgerrcode"
-	"github.com/jackc/pgx/v5"
 )
 
 // A sequence can have no trigger, and its privileges bind no superuser, so the fence changes its options (planFence). It never changes
@@ -77,7 +76,7 @@ const (
 		FROM pg_depend JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
 		WHERE classid = 'pg_class'::regclass AND refclassid = classid AND objid = $1::text::regclass AND atttypid = ANY ('{int2, int4, int8}'::regtype[])
 			AND EXISTS (SELECT FROM pg_index WHERE indrelid = attrelid AND indkey[0] = attnum AND indisunique)
-			AND EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled <> 'D' AND NOT starts_with(evtname, $3))`
+			AND EXISTS (SELECT FROM pg_event_trigger WHERE NOT starts_with(evtname, $3))`
 	// fenceOriginal takes the name of the fence, and then a row of originals, the state to restore, and the state until then.
 	fenceOriginal = `INSERT INTO %s.originals VALUES ($1::text::regclass, $2::text::regclass, $3, $4, $5, $6, $7) RETURNING setval(state_id, $8, $9), setval(id, $10, $11)`
 	// updateOriginal takes the name of the fence, and then a sequence, and the state that it gets when the fence is dropped.
@@ -185,7 +184,7 @@ func (s *session) fenceSequences(ctx context.Context) error {
 	if hasFence {
 		statements = setRole + "ALTER TABLE " + fenceName + ".originals SET UNLOGGED"
 	}
-	err = pgx.BeginFunc(ctx, s.source, func(pgx.Tx) error {
+	err = s.runSourceTransaction(ctx, func() error {
 		if err := executeStatement(ctx, s.source, statements); err != nil {
 			return err
 		}

@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/jackc/pgerrcode"
-	"github.com/jackc/pgx/v5"
 
 	"ordex.invalid/ordex.git/internal/tools/sqlclient"
 )
@@ -83,7 +82,7 @@ func (s *session) repairTable(ctx context.Context, t *table) (isRepaired bool, e
 	mayHaveMissedRows := hasFence && slices.ContainsFunc(s.listTables(), func(original *table) bool {
 		return original.Members[0].OID == t.Members[0].OID && (hasInexactText || !slices.Equal(original.SourceColumns, t.SourceColumns))
 	})
-	err = pgx.BeginFunc(ctx, s.source, func(pgx.Tx) (err error) {
+	err = s.runSourceTransaction(ctx, func() (err error) {
 		isRepaired, err = s.replaceRows(ctx, t, mayHaveMissedRows)
 		return err
 	})

@@ -57,7 +57,7 @@ func (s *session) acquireStartLock(ctx context.Context) error {
 // setReplicaIdentity needs an exclusive lock. It gives up quickly and tries again, so that the application does not queue behind it.
 func (s *session) setReplicaIdentity(ctx context.Context, tableName, identity string) error {
 	return s.waitUntil(ctx, func() (string, error) {
-		err := executeStatement(ctx, s.source, fmt.Sprintf(setLockTimeout+"; ALTER TABLE %s REPLICA IDENTITY %s", tableName, identity))
+		err := s.changeSourceSchema(ctx, fmt.Sprintf(setLockTimeout+"; ALTER TABLE %s REPLICA IDENTITY %s", tableName, identity))
 		if hasCode(err, pgerrcode.LockNotAvailable) {
 			return "a lock on table " + tableName + " in the source", wait.Sleep(ctx, time.Second)
 		}
@@ -118,7 +118,7 @@ func (s *session) dropPublication(ctx context.Context) error {
 	if err := executeStatement(ctx, s.source, dropSlotStatement, s.state.name); err != nil {
 		return err
 	}
-	return executeStatement(ctx, s.source, "DROP PUBLICATION IF EXISTS "+s.state.name)
+	return s.changeSourceSchema(ctx, "DROP PUBLICATION IF EXISTS "+s.state.name)
 }
 
 // restoreIdentities follows dropPublication. A table keeps its full identity if another publication may need it,
