@@ -33,6 +33,8 @@ type boundEraser struct {
 	indexIDs map[uint32]bool
 	// isAccepted has the bounds that may stay. They are not checked again, since later deletions need never end.
 	isAccepted map[string]bool
+	// dropTimestamp is 0, or follows the drop of the index that the last check has found pending.
+	dropTimestamp uint64
 }
 
 // eraseBounds returns once the range map has no bound from a row that was deleted before the first call.
@@ -51,6 +53,7 @@ func (e *boundEraser) runRounds(ctx context.Context, progress Progress) error {
 	// An import inherits the bounds of its table, so those that have begun by a replacement are checked too.
 	includesImports := e.indexIDs == nil
 	var stall stallDetector
+	releasedCause := ""
 	for replacementCount := 0; replacementCount < maxPassCount; {
 		unchecked, pendingCause, err := e.listUncheckedRanges(ctx, includesImports)
 		if err != nil {
@@ -65,6 +68,12 @@ func (e *boundEraser) runRounds(ctx context.Context, progress Progress) error {
 			replacementCount++
 		case pendingCause == "":
 			return nil
+		case e.dropTimestamp != 0 && pendingCause != releasedCause:
+			// The retention of history would keep a dropped index as an open snapshot does.
+			if err := e.client.eraseChangeLog(ctx, e.dropTimestamp, progress); err != nil {
+				return err
+			}
+			releasedCause = pendingCause
 		case stall.isStalled(pendingCause):
 			return fmt.Errorf("waited %s for %s", stallTimeout, pendingCause)
 		default:
@@ -110,6 +119,7 @@ func (e *boundEraser) listUncheckedRanges(ctx context.Context, includesImports b
 			}
 		}
 	}
+	e.dropTimestamp = 0
 	for current := range view.Ranges.All() {
 		indexID := encoding.GetIndexID(current.Start)
 		switch {
@@ -118,6 +128,7 @@ func (e *boundEraser) listUncheckedRanges(ctx context.Context, includesImports b
 			unchecked = append(unchecked, current)
 		case pendingCause == "":
 			pendingCause = fmt.Sprintf("the snapshots that can read the dropped index %d", indexID)
+			e.dropTimestamp = view.Timestamp
 		}
 	}
 	return unchecked, pendingCause, nil

@@ -66,17 +66,24 @@ func TestEraseRemovesDeletedKeysFromRangeBounds(t *testing.T) {
 }
 
 func TestEraseRemovesTheBoundsOfATableThatIsDroppedMeanwhile(t *testing.T) {
+	checkErasureBesideDrop(newFixture(t, "--gc-delay=3s"))
+}
+
+func TestEraseReleasesTheHistoryOfATableThatIsDroppedMeanwhile(t *testing.T) {
+	checkErasureBesideDrop(newFixture(t, "--gc-delay=100ms", "--history-retention=1h"))
+}
+
+func checkErasureBesideDrop(f *fixture) {
 	const deleted = "@zq7Xk2"
-	f := newFixture(t, "--gc-delay=3s")
 	f.execute("CREATE TABLE leads (email text PRIMARY KEY); INSERT INTO leads SELECT md5(n::text) || '" + deleted + "' FROM generate_series(1, 1000) n")
-	require.NoError(t, f.Split(t.Context(), "leads", 4, nil))
+	require.NoError(f.t, f.Split(f.t.Context(), "leads", 4, nil))
 	f.execute("DELETE FROM leads")
-	require.NoError(t, f.Erase(t.Context(), func(stage string, _, _ int) {
+	require.NoError(f.t, f.Erase(f.t.Context(), func(stage string, _, _ int) {
 		if stage == "replacing the bounds of ranges" {
 			f.execute("DROP TABLE IF EXISTS leads")
 		}
 	}))
-	require.Empty(t, f.findText(deleted))
+	require.Empty(f.t, f.findText(deleted))
 }
 
 func TestEraseWaitsForALaterImportThatHasInheritedABound(t *testing.T) {
