@@ -30,8 +30,8 @@ func (t *Transaction) ReleaseAdvisoryLocks(ctx context.Context, unlock func(*kv.
 		return err
 	}
 	err := unlock(t.getAdvisoryLocks())
-	// The result tells of a loss, and a session must be able to unlock its lost locks one by one.
-	t.locks.needsConfirmation = t.locks.needsConfirmation && !t.statement.isFirst
+	// The result tells of a loss, and a session must be able to unlock its lost locks one by one. It tells nothing of LOCK TABLE.
+	t.locks.needsConfirmation = t.locks.needsConfirmation && (!t.statement.isFirst || t.HasEarlierLocks())
 	if t.writes == nil {
 		t.advisoryLocks.ReleaseUnused()
 	}

@@ -80,6 +80,25 @@ func TestLossOfATableLockIsRetryable(t *testing.T) {
 	migrator.Expect("COMMIT", "ERROR 40001")
 }
 
+func TestAdvisoryUnlockDoesNotHideALostTableLock(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	other := sqltest.Connect(t, c.DSNs[1])
+	other.MustRun("CREATE TABLE reports (id int PRIMARY KEY)")
+	holders := map[string]*sqltest.Client{}
+	for _, unlock := range []string{"pg_advisory_unlock(1)", "pg_advisory_unlock_all()"} {
+		holders[unlock] = sqltest.Connect(t, c.DSNs[0])
+		holders[unlock].MustRun("BEGIN; LOCK reports IN SHARE MODE")
+	}
+	c.Gateways[0].Pause()
+	other.MustRun("BEGIN; LOCK reports; COMMIT")
+	c.Gateways[0].Resume()
+	sqltest.Connect(t, c.DSNs[0]).WaitUntil("SELECT count(*) FROM reports", "0")
+	for unlock, holder := range holders {
+		assert.Contains(t, holder.Run("SELECT "+unlock+"; COMMIT"), "ERROR 40001", unlock)
+	}
+}
+
 func TestTransactionWithoutWritesDoesNotCommitAfterLosingATableLock(t *testing.T) {
 	t.Parallel()
 	c := sqltest.StartCluster(t)
