@@ -18,7 +18,14 @@ func IsImmutable(root Expr) bool {
 			return false
 		case *Comparison:
 			return convertsTimeZone(node.Operands()) && !slices.ContainsFunc(node.Operands(), isNullLiteral)
-		case *RowComparison, *Quantified:
+		case *RowComparison:
+			for index, left := range node.Left {
+				if convertsTimeZone([]Expr{left, node.Right[index]}) {
+					return true
+				}
+			}
+			return false
+		case *Quantified:
 			return convertsTimeZone(node.Operands())
 		case *Case:
 			return node.Operand != nil && convertsTimeZone(append([]Expr{node.Operand}, node.Conditions...))
