@@ -45,7 +45,9 @@ func (b *binder) compareBranches(node *pg.SelectStmt, branches []logical.Branch,
 	}
 	copies := &setfunction.Group{}
 	copies.Add(&b.slots, series)
-	return &logical.Query{Relations: []*logical.Relation{{Query: groups}, copies.NewRelation()}}, columns[:len(names)], checkKeyTypes(groups)
+	// As in PostgreSQL, an outer expression cannot fail for a row that EXCEPT removes.
+	result := &logical.Query{Relations: []*logical.Relation{{Query: groups}, copies.NewRelation()}, IsMaterialized: node.Op == pg.SetOperation_SETOP_EXCEPT}
+	return result, columns[:len(names)], checkKeyTypes(groups)
 }
 
 // newCopyCount returns how often a row is in the result, given how often it is in the two branches. It may be negative.

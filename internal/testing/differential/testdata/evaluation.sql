@@ -141,3 +141,12 @@ SELECT (SELECT count(*) FROM (SELECT nextval('turns') n UNION ALL SELECT nextval
 SELECT nextval('turns');
 DROP TABLE agents;
 DROP SEQUENCE turns;
+
+-- Nothing outside an EXCEPT fails for a row that it removes.
+CREATE TABLE ev_codes (code text, quantity int);
+INSERT INTO ev_codes VALUES ('n/a', 0), ('10', 7);
+SELECT * FROM (SELECT code FROM ev_codes EXCEPT SELECT 'n/a') s WHERE code::int > 5;
+SELECT * FROM (SELECT quantity FROM ev_codes EXCEPT ALL SELECT 0 ORDER BY 1) s WHERE 100 / quantity > 5 AND quantity < 9;
+SELECT s.code FROM (SELECT code FROM ev_codes EXCEPT SELECT 'n/a') s JOIN ev_codes e ON e.quantity + 3 = s.code::int;
+SELECT quantity FROM ev_codes WHERE quantity + 3 IN (SELECT code::int FROM (SELECT code FROM ev_codes EXCEPT SELECT 'n/a') s);
+DROP TABLE ev_codes;
