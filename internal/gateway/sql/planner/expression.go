@@ -31,6 +31,9 @@ func (b *binder) bindExpression(s *scope, node *pg.Node) (expr.Expr, error) {
 	b.operandCollation = defaultCollation
 	result, err := b.dispatchExpression(s, node)
 	s.expressionDepth--
+	if err == nil {
+		result, err = s.markSimplifiedForm(node, result)
+	}
 	if err != nil {
 		return nil, b.locateError(err, getOwnLocation(node))
 	}
@@ -203,6 +206,9 @@ func (b *binder) bindBooleanOperation(s *scope, node *pg.BoolExpr, isPredicate b
 		return expr.NewAnd(terms...)
 	case "OR":
 		return expr.NewOr(terms...)
+	}
+	if s.keepsNegatedOperand(node) {
+		return &expr.Not{Operand: terms[0]}, nil
 	}
 	return expr.NewNot(terms[0])
 }

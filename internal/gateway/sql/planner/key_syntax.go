@@ -20,6 +20,9 @@ type keySyntax struct {
 	// hasMergeableKey reports that a group key is a cast or a condition, which an enclosing expression could absorb.
 	hasMergeableKey bool
 	repeatedKeys    []*repeatedKey
+	groupKeys       []*pg.Node
+	// simplifiableForms is the result of listSimplifiableForms, if there are grouping sets.
+	simplifiableForms []*pg.Node
 }
 
 // repeatedKey has a subquery or a volatile call, and occurs several times. It is bound once.
@@ -42,6 +45,10 @@ func (b *binder) analyzeKeySyntax(node *pg.SelectStmt) (result keySyntax) {
 		keys = append(keys, listGroupKeyNodes(element, node.TargetList)...)
 	}
 	result.hasMergeableKey = slices.ContainsFunc(keys, isMergeable)
+	result.groupKeys = slices.Clip(keys)
+	if result.hasGroupingSets {
+		result.simplifiableForms = listSimplifiableForms(keys)
+	}
 	keys = append(keys, node.DistinctClause...)
 	for _, element := range node.SortClause {
 		keys = append(keys, element.GetSortBy().Node)
