@@ -31,6 +31,9 @@ func (s *statement) alterTable(node *pg.AlterTableStmt) error {
 	}
 	action := node.Cmds[0].GetAlterTableCmd().Subtype
 	s.isOnlyStatement = s.isOnlyStatement && len(node.Cmds) == 1 && (action == pg.AlterTableType_AT_AddConstraint || action == pg.AlterTableType_AT_SetNotNull)
+	if action == pg.AlterTableType_AT_ColumnDefault && s.schema.ResolveObject(catalog.KindView, node.Relation.Schemaname, node.Relation.Relname) != nil {
+		return sqlerror.NewUnsupported("a default for a column of a view")
+	}
 	table, err := s.resolveTable(node.Relation)
 	if err != nil {
 		return s.skipIfUndefined(err, node.MissingOk)

@@ -24,7 +24,12 @@ func (s *statement) analyzeTables(node *pg.VacuumStmt) error {
 		tables = nil
 	}
 	for _, relation := range node.Rels {
-		table, err := s.findTable(relation.GetVacuumRelation().Relation, catalog.Maintain)
+		name := relation.GetVacuumRelation().Relation
+		table, err := s.findTable(name, catalog.Maintain)
+		if sqlerror.HasCode(err, pgerrcode.WrongObjectType) {
+			s.host.SendNotice(sqlerror.Newf(pgerrcode.Warning, `skipping "%s", which is not a table`, name.Relname))
+			continue
+		}
 		if err != nil {
 			return err
 		}

@@ -47,6 +47,9 @@ func (b *binder) bindCollation(s *scope, node *pg.CollateClause) (expr.Expr, err
 		return nil, sqlerror.NewUnsupported(`collation "` + name + `"`)
 	}
 	value, err := b.bindExpression(s, node.Arg)
+	if err == nil && value.Type().IsArray && value.Type().Element().IsText() {
+		return nil, sqlerror.NewUnsupported("COLLATE on an array expression")
+	}
 	if err == nil && value.Type() != types.Unknown && !value.Type().IsText() {
 		return nil, sqlerror.Newf(pgerrcode.DatatypeMismatch, "collations are not supported by type %s", value.Type().Base())
 	}

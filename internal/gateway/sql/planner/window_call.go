@@ -271,6 +271,9 @@ func (b *binder) bindRangeOffset(s *scope, node *pg.Node, call *windowCall, boun
 		return nil, err
 	}
 	if expr.HasColumn(offset) {
+		if containsNode(func(part *pg.Node) bool { return part.GetSubLink() != nil }, node) {
+			return nil, newUnsupportedError(getLocation(node), "a subquery in RANGE")
+		}
 		return nil, sqlerror.New(pgerrcode.InvalidColumnReference, "argument of RANGE must not contain variables")
 	}
 	offset, err = expr.NewCast(b.shareFrameOffset(s, node, offset), offsetType, expr.Implicit)

@@ -37,8 +37,9 @@ func (s *Session) ExecuteText(text string) error {
 			p, err = s.portals.open(nil, &s.textStatement)
 		}
 		if err == nil {
-			// Several statements form a transaction block, in which even the last can declare a cursor.
-			err = p.execute(0, i == len(parsed)-1 && (i == 0 || s.textStatement.utility.GetDeclareCursorStmt() == nil), i == len(parsed)-1)
+			// Several statements form a transaction block, in which even the last can declare a cursor or lock a table.
+			needsBlock := s.textStatement.utility.GetDeclareCursorStmt() != nil || s.textStatement.utility.GetLockStmt() != nil
+			err = p.execute(0, i == len(parsed)-1 && (i == 0 || !needsBlock), i == len(parsed)-1)
 		}
 	}
 	if err != nil {

@@ -34,3 +34,11 @@ DELETE FROM ledger.entries WHERE id IN (SELECT id FROM ledger.ranked WHERE rank 
 FETCH 3 FROM ledger_cursor;
 CLOSE ledger_cursor;
 DROP SCHEMA ledger CASCADE;
+
+-- Forms that are valid in PostgreSQL are run or refused as unsupported.
+CREATE VIEW ob_numbers AS SELECT 1 AS n;
+ANALYZE ob_numbers;
+ALTER TABLE ob_numbers ALTER n SET DEFAULT 1; -- unsupported
+SELECT sum(n) OVER (ORDER BY n RANGE (SELECT 1) PRECEDING) FROM ob_numbers; -- unsupported
+SELECT ARRAY['a'] COLLATE "C"; -- unsupported
+DROP VIEW ob_numbers;

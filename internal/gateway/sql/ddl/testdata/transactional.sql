@@ -47,3 +47,9 @@ ALTER TABLE notes ADD COLUMN required int NOT NULL
 BEGIN; CREATE INDEX CONCURRENTLY ON notes (required)
 ROLLBACK
 CREATE INDEX CONCURRENTLY ON notes (required)
+
+-- The last of several statements is in a block.
+CREATE TABLE locked_last (id int)
+SET lock_timeout = '1min'; LOCK TABLE locked_last
+LOCK TABLE locked_last
+RESET lock_timeout; DROP TABLE locked_last
