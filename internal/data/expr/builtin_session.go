@@ -37,12 +37,13 @@ func (r registry) addSessionFunctions() {
 		return types.NewBool(value == "on")
 	})
 	r.addStable("current_schemas", types.Name.Array(), func(ctx *Context, values arguments) (types.Datum, error) {
-		schemas := []types.Datum{types.NewText("pg_catalog")}
-		for _, name := range ctx.Session.GetSearchPath() {
-			schemas = append(schemas, types.NewText(name))
+		var schemas []types.Datum
+		path := ctx.Session.GetSearchPath()
+		if values[0].Bool() && !slices.Contains(path, "pg_catalog") {
+			schemas = append(schemas, types.NewText("pg_catalog"))
 		}
-		if !values[0].Bool() {
-			schemas = schemas[1:]
+		for _, name := range path {
+			schemas = append(schemas, types.NewText(name))
 		}
 		return types.NewArray(schemas), nil
 	}, types.Bool)

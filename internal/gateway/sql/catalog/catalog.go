@@ -26,6 +26,8 @@ const (
 	PublicSchemaName = "public"
 	// SystemSchemaName is the schema of most system relations.
 	SystemSchemaName = "pg_catalog"
+	// StandardSchemaName is that of the others.
+	StandardSchemaName = "information_schema"
 )
 
 // CheckDatabase refuses the database part of a qualified name unless it is empty or DatabaseName.
@@ -45,6 +47,8 @@ type Catalog struct {
 	user *Principal
 	// systemSchemaIndex is the number of schemas in SearchPath that precede SystemSchemaName.
 	systemSchemaIndex int
+	// fullSearchPath is SearchPath with the system schemas that the setting lists.
+	fullSearchPath []string
 	*contents
 }
 
@@ -101,7 +105,7 @@ func (c *Catalog) WithEntry(version uint64, id uint32, entry Entry) *Catalog {
 func (c *Catalog) complete(tables []*Table) *Catalog {
 	c.collectReferences(tables)
 	c.collectPublications()
-	c.SearchPath = c.filterSearchPath([]string{PublicSchemaName}, "")
+	c.setSearchPath([]string{PublicSchemaName}, "")
 	return c
 }
 

@@ -25,6 +25,23 @@ var systemRelationNames = map[string]bool{}
 // role can redirect another's query of it. It may be called only during initialization.
 func RegisterSystemRelation(name string) { systemRelationNames[name] = true }
 
+// standardRelationNames has the relations of StandardSchemaName.
+var standardRelationNames = map[string]bool{}
+
+// RegisterStandardRelation is RegisterSystemRelation for StandardSchemaName, which only a search path that lists it has.
+func RegisterStandardRelation(name string) { standardRelationNames[name] = true }
+
+// IsSystemSchema reports whether name is a schema of system relations.
+func IsSystemSchema(name string) bool { return name == SystemSchemaName || name == StandardSchemaName }
+
+// IsStandardRelationOnPath reports whether the search path has StandardSchemaName, and that has a relation with the name.
+func (c *Catalog) IsStandardRelationOnPath(name string) bool {
+	return standardRelationNames[name] && slices.Contains(c.fullSearchPath, StandardSchemaName)
+}
+
+// GetFullSearchPath returns SearchPath with the system schemas that the setting lists.
+func (c *Catalog) GetFullSearchPath() []string { return c.fullSearchPath }
+
 // JoinName returns the full name of a member of a schema: schema.name, or only name in the schema "public". So
 // "a.b" in that schema and b in the schema a cannot both exist.
 func JoinName(schema, name string) string {
@@ -61,6 +78,8 @@ func (c *Catalog) ResolveName(kind Kind, schema, name string) string {
 		candidates = []string{schema}
 	} else if kind.getKey(name) == name && isSystemRelationName(name) {
 		candidates = candidates[:min(c.systemSchemaIndex, len(candidates))]
+	} else if kind.getKey(name) == name && c.IsStandardRelationOnPath(name) {
+		candidates = c.fullSearchPath[:slices.Index(c.fullSearchPath, StandardSchemaName)]
 	}
 	for _, candidate := range candidates {
 		fullName := JoinName(candidate, name)
@@ -166,15 +185,14 @@ func (c *Catalog) GetCreationSchema(schema string) (string, error) {
 
 // NameScope is all that binding reads of a catalog apart from its contents.
 type NameScope struct {
-	searchPath        []string
-	systemSchemaIndex int
+	fullSearchPath []string
 	// userID is 0 except in a catalog of the past, whose use of a name can depend on a schema that it lacks.
 	userID uint32
 }
 
 // GetNameScope returns what, together with Version, determines the meaning of a statement.
 func (c *Catalog) GetNameScope() NameScope {
-	scope := NameScope{searchPath: c.SearchPath, systemSchemaIndex: c.systemSchemaIndex}
+	scope := NameScope{fullSearchPath: c.fullSearchPath}
 	if c.present != nil && c.user != nil {
 		scope.userID = c.user.ID
 	}
@@ -183,7 +201,7 @@ func (c *Catalog) GetNameScope() NameScope {
 
 // IsEqual reports whether each name means the same in s and in other.
 func (s NameScope) IsEqual(other NameScope) bool {
-	return s.systemSchemaIndex == other.systemSchemaIndex && s.userID == other.userID && slices.Equal(s.searchPath, other.searchPath)
+	return s.userID == other.userID && slices.Equal(s.fullSearchPath, other.fullSearchPath)
 }
 
 // SearchPathSetting is a value of the setting search_path.
@@ -211,10 +229,7 @@ func (c *Catalog) WithSearchPath(setting SearchPathSetting, userName string) *Ca
 	if role := c.FindObject(KindRole, userName); role != nil {
 		result.user = c.NewPrincipal(role.ID)
 	}
-	result.SearchPath = result.filterSearchPath(setting.Schemas, userName)
-	if index := slices.Index(setting.Schemas, SystemSchemaName); index > 0 {
-		result.systemSchemaIndex = len(result.filterSearchPath(setting.Schemas[:index], userName))
-	}
+	result.setSearchPath(setting.Schemas, userName)
 	extended := map[searchPathKey]*Catalog{key: result}
 	if cached != nil && len(*cached) < maxCachedSearchPathCount {
 		maps.Copy(extended, *cached)
@@ -223,16 +238,25 @@ func (c *Catalog) WithSearchPath(setting SearchPathSetting, userName string) *Ca
 	return result
 }
 
-func (c *Catalog) filterSearchPath(schemas []string, userName string) (path []string) {
+// setSearchPath gives a new catalog those of schemas that exist, and that its user may use.
+func (c *Catalog) setSearchPath(schemas []string, userName string) {
 	for _, schema := range schemas {
 		if schema == "$user" {
 			schema = userName
 		}
-		if object := c.FindObject(KindSchema, schema); object != nil && (c.user == nil || c.user.HasAny(object, Usage)) && !slices.Contains(path, schema) {
-			path = append(path, schema)
+		object := c.FindObject(KindSchema, schema)
+		isUsable := object != nil && (c.user == nil || c.user.HasAny(object, Usage))
+		if !isUsable && !IsSystemSchema(schema) || slices.Contains(c.fullSearchPath, schema) {
+			continue
+		}
+		c.fullSearchPath = append(c.fullSearchPath, schema)
+		if schema == SystemSchemaName {
+			c.systemSchemaIndex = len(c.SearchPath)
+		}
+		if isUsable {
+			c.SearchPath = append(c.SearchPath, schema)
 		}
 	}
-	return path
 }
 
 // SplitIdentifiers splits text at each separator outside double quotes, and unquotes or lower-cases the parts.

@@ -121,7 +121,7 @@ func isBuiltInName(part Part) bool {
 		}
 	}
 	return strings.Trim(part.Text, "0123456789") == "" || part.Kind == PartTypeName && isBuiltInTypeName(name) ||
-		isSystemRelationName(name) || slices.Contains([]string{SystemSchemaName, "information_schema"}, cmp.Or(schema, name))
+		isSystemRelationName(name) || IsSystemSchema(cmp.Or(schema, name))
 }
 
 // findEntry returns nil if part refers to no entry that exists.

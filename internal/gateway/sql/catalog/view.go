@@ -57,6 +57,6 @@ func (c *Catalog) FormatVisibleName(entry Entry, name string) string {
 // WithViewSearchPath returns the same version with the search path of view.
 func (c *Catalog) WithViewSearchPath(view *View) *Catalog {
 	result := *c
-	result.SearchPath = view.SearchPath
+	result.SearchPath, result.fullSearchPath = view.SearchPath, view.SearchPath
 	return &result
 }

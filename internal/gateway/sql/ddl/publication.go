@@ -12,7 +12,6 @@ import (
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
-	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
 	"ordex.invalid/ordex.git/internal/gateway/sql/planner"
 	"ordex.invalid/ordex.git/internal/gateway/sql/syntaxtree"
 )
@@ -160,7 +159,7 @@ func (s *statement) findPublishedSchema(spec *pg.PublicationObjSpec) (catalog.En
 	if name == "" && len(s.schema.SearchPath) > 0 {
 		name = s.schema.SearchPath[0]
 	}
-	if pgcatalog.IsSystemSchema(name) {
+	if catalog.IsSystemSchema(name) {
 		return nil, sqlerror.Newf(pgerrcode.InvalidParameterValue, `cannot add the system schema "%s" to a publication`, name)
 	}
 	return s.findEntry(catalog.KindSchema, pg.MakeStrNode(name))

@@ -10,14 +10,13 @@ import (
 
 	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
-	"ordex.invalid/ordex.git/internal/gateway/sql/pgcatalog"
 )
 
 func checkSchemaName(name string) error {
 	if strings.HasPrefix(name, "pg_") {
 		return sqlerror.Newf(pgerrcode.ReservedName, `unacceptable schema name "%s"`, name).WithDetail(`The prefix "pg_" is reserved for system schemas.`)
 	}
-	if pgcatalog.IsSystemSchema(name) {
+	if catalog.IsSystemSchema(name) {
 		return catalog.KindSchema.NewDuplicateError(name)
 	}
 	return nil

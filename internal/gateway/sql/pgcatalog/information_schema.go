@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	standardSchemaName = "information_schema"
+	standardSchemaName = catalog.StandardSchemaName
 
 	standardTableColumns      = "table_catalog text ordex, table_schema text $schema, *table_name text $name, "
 	standardConstraintColumns = "constraint_catalog text ordex, constraint_schema text $schema, constraint_name text, "

@@ -66,13 +66,13 @@ func init() {
 	for name := range relations {
 		catalog.RegisterSystemRelation(name)
 	}
+	for name := range standardRelations {
+		catalog.RegisterStandardRelation(name)
+	}
 	for name, privileges := range listingPrivileges {
 		standardRelations[name].listingPrivileges = privileges
 	}
 }
-
-// IsSystemSchema reports whether name is the schema of system relations.
-func IsSystemSchema(name string) bool { return name == SchemaName || name == standardSchemaName }
 
 // FindRelation returns a system relation, or nil.
 func FindRelation(schemaName, name string) *Relation {

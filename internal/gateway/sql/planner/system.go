@@ -19,19 +19,29 @@ var errCatalogFunctionOutsideQuery = sqlerror.NewUnsupported("a catalog function
 
 // bindSystemRelation adds a virtual table to s.block. It returns nil if node names no system relation.
 func (b *binder) bindSystemRelation(s *scope, node *pg.RangeVar) (*source, error) {
-	relation := pgcatalog.FindRelation(node.Schemaname, node.Relname)
-	// Stored text qualifies the name of every other relation.
+	// Stored text qualifies the name of every relation outside pg_catalog.
 	isStored := b.stored != nil && !b.stored.isBeingDefined
+	schemaName := cmp.Or(node.Schemaname, pgcatalog.SchemaName)
+	if node.Schemaname == "" && !isStored && b.catalog.IsStandardRelationOnPath(node.Relname) {
+		schemaName = catalog.StandardSchemaName
+	}
+	relation := pgcatalog.FindRelation(schemaName, node.Relname)
 	switch {
 	case node.Catalogname != "" || !isStored && b.catalog.ResolveName(catalog.KindTable, node.Schemaname, node.Relname) != "":
 		return nil, nil
-	case relation == nil && pgcatalog.IsSystemSchema(node.Schemaname):
+	case relation == nil && catalog.IsSystemSchema(node.Schemaname):
 		return nil, newUnsupportedError(node.Location, "the system relation "+node.Schemaname+"."+node.Relname)
 	case relation == nil:
 		return nil, nil
 	}
-	b.qualifiers.recordRelation(node, cmp.Or(node.Schemaname, pgcatalog.SchemaName))
+	b.qualifiers.recordRelation(node, schemaName)
 	item, err := b.addVirtualTable(s, node, relation)
+	if node.Alias == nil {
+		item.schemaName = schemaName
+	}
+	if b.stored != nil && b.stored.isBeingDefined && schemaName == catalog.StandardSchemaName {
+		node.Schemaname = schemaName // A definition binds a copy of its tree.
+	}
 	item.systemRelationNames = []string{node.Relname}
 	return item, err
 }

@@ -26,7 +26,7 @@ func (h functionHost) GetSearchPath() []string {
 	if err != nil {
 		return nil
 	}
-	return schema.SearchPath
+	return schema.GetFullSearchPath()
 }
 
 func (h functionHost) GetPrincipal() *catalog.Principal {

@@ -22,7 +22,7 @@ type heldCursorHost struct {
 func (h *heldCursorHost) freeze() {
 	if h.committedSettings == nil {
 		h.committedSettings, h.principal = h.settings.Current, h.functionHost.GetPrincipal()
-		h.searchPath = h.transaction.ApplySearchPath(h.declaredSchema).SearchPath
+		h.searchPath = h.transaction.ApplySearchPath(h.declaredSchema).GetFullSearchPath()
 		h.declaredSchema = nil
 	}
 }
