@@ -41,16 +41,15 @@ func listRoundedColumns(reference *catalog.Reference) (positions []int) {
 // which predates the change, whose columns now compare differently.
 func (s *statement) revalidateForeignKeys(previous []*catalog.Reference) error {
 	for _, earlier := range previous {
-		child, _ := s.schema.GetTable(earlier.Child.GetKey())
-		parent, _ := s.schema.GetTable(earlier.ParentName)
-		current := &catalog.Reference{ForeignKey: earlier.ForeignKey, Child: child, Parent: parent}
-		if earlier.IsNotValid || slices.Equal(listRoundedColumns(earlier), listRoundedColumns(current)) {
+		// Another session can drop or rename a child while the change waits for its lock.
+		current := s.schema.FindReference(earlier)
+		if current == nil || current.IsNotValid || slices.Equal(listRoundedColumns(earlier), listRoundedColumns(current)) {
 			continue
 		}
-		s.replaceTable(child, child.Clone(), false)
-		parent, _ = s.schema.GetTable(earlier.ParentName)
+		s.replaceTable(current.Child, current.Child.Clone(), false)
+		parent, _ := s.schema.GetTable(current.ParentName)
 		s.replaceParent(parent)
-		if err := s.validateForeignKey(child.GetKey(), earlier.Name, false); err != nil {
+		if err := s.validateForeignKey(current.Child.GetKey(), current.Name, false); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ordex.invalid/ordex.git/internal/testing/sqltest"
 )
 
@@ -116,4 +118,19 @@ func TestQueryWithoutCastMatchesIndexAfterChangeToPaddedTextOrInteger(t *testing
 	client.MustRun("CREATE TABLE tasks (id int, state text, amount numeric); CREATE UNIQUE INDEX pending ON tasks " + target)
 	client.MustRun("ALTER TABLE tasks ALTER state TYPE char(5), ALTER amount TYPE bigint")
 	client.Expect("INSERT INTO tasks VALUES (1, 'open', 1), (1, 'open', 2), (1, 'open', 7) ON CONFLICT "+target+" DO NOTHING", "INSERT 0 2")
+}
+
+func TestTypeChangeFollowsAChildThatChangesDuringItsWait(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	migrator, writer, other := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1]), sqltest.Connect(t, c.DSNs[1])
+	for _, change := range []string{"DROP TABLE lines", "ALTER TABLE lines RENAME TO renamed"} {
+		other.MustRun(`DROP TABLE IF EXISTS orders; CREATE TABLE orders (id int PRIMARY KEY, amount int); CREATE TABLE lines (order_id int REFERENCES orders);
+			INSERT INTO orders VALUES (1, 1)`)
+		writer.MustRun("BEGIN; UPDATE orders SET amount = 2")
+		getOutput := startWaiting(migrator, other, "ALTER TABLE orders ALTER amount TYPE numeric")
+		other.MustRun(change)
+		writer.MustRun("COMMIT")
+		require.Equal(t, "ALTER TABLE", getOutput(), change)
+	}
 }
