@@ -74,7 +74,9 @@ func (s *statement) runAlterCommand(table *catalog.Table, command *pg.AlterTable
 		}
 		err = s.dropConstraint(next, command.Name, command.MissingOk)
 	case pg.AlterTableType_AT_ValidateConstraint:
-		if check := table.FindCheck(command.Name); check != nil && check.IsNotValid {
+		if check := table.FindCheck(command.Name); check != nil && check.IsPending() {
+			return newUndefinedConstraintError(table, command.Name)
+		} else if check != nil && check.IsNotValid {
 			return s.validateCheck(table, command.Name)
 		}
 		return s.validateConstraint(table, command.Name)

@@ -114,3 +114,20 @@ func TestFailedUniqueIndexReportsNoDuplicateToMigration(t *testing.T) {
 	building.Wait()
 	migrator.Expect("INSERT INTO items VALUES (1), (1)", "ERROR 40001")
 }
+
+func TestUnfinishedCheckCannotBeValidated(t *testing.T) {
+	t.Parallel()
+	c := sqltest.StartCluster(t)
+	migrator, other := sqltest.Connect(t, c.DSNs[0]), sqltest.Connect(t, c.DSNs[1])
+	other.MustRun("CREATE TABLE items (amount int); INSERT INTO items VALUES (1); SET statement_timeout = '1min'")
+	clustertest.PauseStores(t, c)
+	var migration sync.WaitGroup
+	migration.Go(func() { migrator.Expect("ALTER TABLE items ADD CONSTRAINT positive CHECK (amount > 0)", "ALTER TABLE") })
+	other.WaitUntil("SELECT relchecks FROM pg_class WHERE relname = 'items'", "1")
+	other.Expect("ALTER TABLE items VALIDATE CONSTRAINT positive", "ERROR 42704")
+	for _, store := range c.Stores {
+		store.Resume()
+	}
+	migration.Wait()
+	other.Expect("ALTER TABLE items VALIDATE CONSTRAINT positive", "ALTER TABLE")
+}
