@@ -70,6 +70,8 @@ type binder struct {
 
 	// keepsLiterals is scope.keepsLiterals for an expression and all its subqueries.
 	keepsLiterals bool
+	// recursiveTermDepth is the number of recursive terms that are being bound.
+	recursiveTermDepth int
 	// assignedTypes is nil unless the binder is to find the types of the quoted literals that are its keys.
 	assignedTypes assignedTypes
 	// nodeTypes, unless it is nil, collects the type of each bound expression.

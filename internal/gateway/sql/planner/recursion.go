@@ -101,7 +101,9 @@ func (b *binder) bindRecursion(common *commonTable) error {
 // bindRecursiveTerm binds the query after the last UNION, and sets common.mayBeRecursive.
 func (b *binder) bindRecursiveTerm(s *scope, common *commonTable, previous expr.Expr) (*boundSelect, error) {
 	common.workingTable = getNewRows(previous)
+	b.recursiveTermDepth++
 	term, err := b.bindSelect(s, common.definition.Rarg)
+	b.recursiveTermDepth--
 	common.mayBeRecursive, common.workingTable = common.workingTable == nil, nil
 	return term, err
 }

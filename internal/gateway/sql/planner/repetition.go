@@ -25,9 +25,15 @@ func needsOwnExecution(query *logical.Query) bool {
 	return query.ContainsExpression(expr.IsVolatile) && query.IsVolatileBeyondClockConditions()
 }
 
+// repeatsCorrelatedQuery is needsOwnExecution for a correlated query. In a recursive term, a shared condition on the clock could keep
+// the recursion from ending.
+func (b *binder) repeatsCorrelatedQuery(query *logical.Query) bool {
+	return needsOwnExecution(query) || b.recursiveTermDepth > 0 && query.ContainsExpression(expr.IsVolatile)
+}
+
 // addPendingShared follows the creation of r.shared.
 func (b *binder) addPendingShared(r *reusableQuery) {
-	if !r.shared.Inputs.IsEmpty() && needsOwnExecution(r.shared.Query) {
+	if !r.shared.Inputs.IsEmpty() && b.repeatsCorrelatedQuery(r.shared.Query) {
 		b.pendingShared = append(b.pendingShared, r)
 		// In a recursive query it would apply to each iteration.
 		r.shared.Query.IsRepeated = r.shared.Iteration == nil

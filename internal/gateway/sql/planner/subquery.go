@@ -194,7 +194,7 @@ func (b *binder) bindQuantifiedSubquery(s *scope, node *pg.SubLink, isNegated, t
 		b.repeatFullJoinInputs(query)
 		repeatVolatileRelations(query)
 	}
-	if hasNullCase && query.IsRepeated && !locksRows(query) && needsOwnExecution(query) {
+	if hasNullCase && query.IsRepeated && !locksRows(query) && b.repeatsCorrelatedQuery(query) {
 		return q.addSinglePassTest(query, comparison, isNegated)
 	}
 	match, err := b.addExistenceTest(s, query, comparison, isNegated)

@@ -96,3 +96,10 @@ SELECT n, i FROM rp_call FULL JOIN generate_series(6, 8) i ON i = n ORDER BY i;
 DROP VIEW rp_call, rp_numbered;
 DROP TABLE rp_items;
 DROP SEQUENCE rp_calls, rp_other_calls;
+
+-- Each iteration of a recursive query reads the clock again in a correlated subquery.
+CREATE TABLE rp_leases (id int PRIMARY KEY, owner int);
+INSERT INTO rp_leases VALUES (1, 1), (2, 1);
+WITH RECURSIVE polls (owner) AS (SELECT 1 UNION ALL SELECT owner FROM polls WHERE (owner NOT IN (SELECT owner FROM rp_leases WHERE id > polls.owner AND clock_timestamp() < statement_timestamp() + interval '100ms')) IS FALSE) SELECT max(owner) FROM polls;
+WITH RECURSIVE polls (owner) AS (SELECT 1 UNION ALL SELECT owner FROM polls WHERE (WITH live AS (SELECT id FROM rp_leases WHERE id > polls.owner AND clock_timestamp() < statement_timestamp() + interval '100ms') SELECT count(*) FROM live a JOIN live b USING (id)) > 0) SELECT max(owner) FROM polls;
+DROP TABLE rp_leases;
