@@ -126,6 +126,9 @@ func (c *Catalog) NewPrincipal(roleID uint32) *Principal {
 	return p
 }
 
+// NewPublicPrincipal returns a principal with only the privileges of PUBLIC.
+func NewPublicPrincipal() *Principal { return &Principal{ID: Everyone, roleIDs: []uint32{Everyone}} }
+
 // IsMemberOf reports whether p is the role, or was granted it, directly or not.
 func (p *Principal) IsMemberOf(roleID uint32) bool { return slices.Contains(p.roleIDs, roleID) }
 

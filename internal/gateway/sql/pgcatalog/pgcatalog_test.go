@@ -59,3 +59,12 @@ func TestComparedNameInViewIgnoresSearchPathOfReader(t *testing.T) {
 		CASE name WHEN 'orders' THEN true END AS d, name LIKE 'ord%' AS e FROM (SELECT indrelid::regclass AS name FROM pg_index) indexes`)
 	client.Expect("SET search_path = ''; TABLE public.column_matches", "SET\nt|t|t|t|t")
 }
+
+// PostgreSQL looks the name up at each use, but stored views rely on the reference.
+func TestPrivilegeFunctionInViewKeepsItsRelation(t *testing.T) {
+	client := sqltest.Connect(t, sqltest.StartCluster(t).DSNs[0])
+	client.MustRun(`CREATE TABLE orders (id int PRIMARY KEY);
+		CREATE VIEW access AS SELECT has_table_privilege('orders', 'SELECT') AS a, has_table_privilege('pg_tables', 'SELECT') AS b`)
+	client.MustRun("ALTER TABLE orders RENAME TO purchases")
+	client.Expect("SET search_path = ''; TABLE public.access", "SET\nt|t")
+}

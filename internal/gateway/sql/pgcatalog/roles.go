@@ -3,11 +3,7 @@ package pgcatalog
 import (
 	"cmp"
 	"slices"
-	"strings"
 
-	"github.com/jackc/pgerrcode"
-
-	"ordex.invalid/ordex.git/internal/base/sqlerror"
 	"ordex.invalid/ordex.git/internal/data/expr"
 	"ordex.invalid/ordex.git/internal/data/types"
 	"ordex.invalid/ordex.git/internal/gateway/sql/catalog"
@@ -82,87 +78,4 @@ func formatAccessList(schema *catalog.Catalog, entry catalog.Entry) types.Datum 
 		items = append(items, getRoleName(schema, grant.RoleID)+"="+grant.Privileges.FormatLetters()+"/"+getRoleName(schema, entry.GetProperties().GetOwnerID()))
 	}
 	return newTextArray(items)
-}
-
-// privilegeFunctions has the identifier type of the object of each function that tests a privilege.
-var privilegeFunctions = map[string]types.Identifier{
-	"has_table_privilege": types.RegClass, "has_sequence_privilege": types.RegClass, "has_schema_privilege": types.RegNamespace,
-}
-
-// bindPrivilegeArguments converts ([role,] object, ...) into the OIDs of the role and of an object of objectKind.
-func bindPrivilegeArguments(name string, objectKind types.Identifier, arguments []expr.Expr) (_ []expr.Expr, err error) {
-	if len(arguments) == 2 {
-		user, _ := expr.NewFunction("current_user", nil)
-		arguments = append([]expr.Expr{user}, arguments...)
-	}
-	if len(arguments) > 0 {
-		if arguments[0], err = quoteRoleName(name, arguments[0]); err != nil {
-			return nil, err
-		}
-	}
-	for i, kind := range []types.Identifier{types.RegRole, objectKind}[:min(len(arguments), 2)] {
-		arguments[i], err = NewOIDCast(kind, arguments[i])
-		if err != nil {
-			return nil, err
-		}
-	}
-	return arguments, nil
-}
-
-// newMembershipCall binds pg_has_role. Every membership can be both inherited and set.
-func (o *Objects) newMembershipCall(name string, arguments []expr.Expr) (_ expr.Expr, err error) {
-	if index := len(arguments) - 2; index >= 0 {
-		arguments[index], err = quoteRoleName(name, arguments[index])
-	}
-	if err == nil {
-		arguments, err = bindPrivilegeArguments(name, types.RegRole, arguments)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return expr.NewStableCall(name, types.Bool, []types.Type{types.OID, types.OID, types.Text}, arguments, func(values []types.Datum) (types.Datum, error) {
-		if slices.ContainsFunc(values, types.Datum.IsNull) {
-			return types.Null, nil
-		}
-		if !slices.Contains([]string{"member", "usage", "set"}, strings.ToLower(values[2].Text())) {
-			return types.Null, sqlerror.Newf(pgerrcode.InvalidParameterValue, `unrecognized privilege type: "%s"`, values[2].Text())
-		}
-		return types.NewBool(o.catalog.NewPrincipal(ConvertOIDToID(values[0].Int())).CanActAs(ConvertOIDToID(values[1].Int()))), nil
-	})
-}
-
-// newPrivilegeCall takes the arguments [role,] object, privileges.
-func (o *Objects) newPrivilegeCall(name string, arguments []expr.Expr) (_ expr.Expr, err error) {
-	if arguments, err = bindPrivilegeArguments(name, privilegeFunctions[name], arguments); err != nil {
-		return nil, err
-	}
-	return expr.NewStableCall(name, types.Bool, []types.Type{types.OID, types.OID, types.Text}, arguments, func(values []types.Datum) (types.Datum, error) {
-		var privileges catalog.Privileges
-		for privilegeName := range strings.SplitSeq(values[2].Text(), ",") {
-			privileges |= catalog.ParsePrivilege(privilegeName)
-		}
-		switch entry := o.catalog.GetEntry(ConvertOIDToID(values[1].Int())); {
-		case values[1].Int() == systemSchemaOID:
-			return types.NewBool(privileges&catalog.Usage != 0), nil
-		case entry == nil || slices.ContainsFunc(values, types.Datum.IsNull):
-			return types.Null, nil
-		case privileges == 0:
-			return types.Null, sqlerror.Newf(pgerrcode.InvalidParameterValue, `unrecognized privilege type: "%s"`, values[2].Text())
-		default:
-			return types.NewBool(o.catalog.NewPrincipal(ConvertOIDToID(values[0].Int())).HasAny(entry, privileges)), nil
-		}
-	})
-}
-
-// quoteRoleName turns the plain name of a role into SQL, which a cast to regrole takes. It keeps an OID.
-func quoteRoleName(functionName string, role expr.Expr) (expr.Expr, error) {
-	if role.Type().IsInteger() {
-		return role, nil
-	}
-	return expr.NewStableCall(functionName, types.Text, []types.Type{types.Text}, []expr.Expr{role}, func(values []types.Datum) (types.Datum, error) {
-		if values[0].IsNull() {
-			return types.Null, nil
-		}
-		return types.NewText(catalog.QuoteName(values[0].Text())), nil
-	})
 }
