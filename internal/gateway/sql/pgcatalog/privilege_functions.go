@@ -57,7 +57,7 @@ func findGranteeOID(ctx *expr.Context, name string) (types.Datum, error) {
 
 // findSchemaOID takes the literal name of a schema. information_schema has no OID, and the privileges of pg_catalog.
 func findSchemaOID(ctx *expr.Context, name string) (types.Datum, error) {
-	if IsSystemSchema(name) {
+	if catalog.IsSystemSchema(name) {
 		return newInt(systemSchemaOID), nil
 	}
 	return types.ParseText(types.RegNamespace.GetType(), catalog.QuoteName(name), &ctx.Environment)
