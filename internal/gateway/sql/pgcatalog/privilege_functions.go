@@ -74,7 +74,8 @@ func (o *Objects) findTableOID(ctx *expr.Context, text string) (types.Datum, err
 // isSystemRelation takes a name as SQL spells it.
 func (o *Objects) isSystemRelation(text string) bool {
 	schema, name, err := catalog.SplitQualifiedName(text)
-	return err == nil && FindRelation(schema, name) != nil && o.catalog.ResolveName(catalog.KindTable, schema, name) == ""
+	isSystemName := FindRelation(schema, name) != nil || schema == "" && o.catalog.IsStandardRelationOnPath(name)
+	return err == nil && isSystemName && o.catalog.ResolveName(catalog.KindTable, schema, name) == ""
 }
 
 // bindRelationLiteral casts a literal that names a user's relation to regclass, so that a view stores a reference to it.

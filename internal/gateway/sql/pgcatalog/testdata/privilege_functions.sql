@@ -54,6 +54,11 @@ SET search_path = tested
 SELECT has_table_privilege('tested_reader', 'pg_roles', 'SELECT'), has_table_privilege('tested_reader', 'tested.pg_roles', 'SELECT')
 SET search_path = tested, pg_catalog
 SELECT has_table_privilege('tested_reader', 'pg_roles', 'SELECT')
+CREATE TABLE tested.tables (id int)
+SET search_path = information_schema, tested
+SELECT has_table_privilege('tested_reader', 'tables', 'SELECT')
+SET search_path = tested, information_schema
+SELECT has_table_privilege('tested_reader', 'tables', 'SELECT'), has_table_privilege('tested_reader', 'columns', 'SELECT')
 RESET search_path
 
 -- Every kind of relation, and the OID of another kind
