@@ -48,6 +48,7 @@ threads than cores found the most, and is also among the fastest.
 | `TestUpgradeWaitsForEveryNodeAndThenRefusesOldBuilds`: the upgrade ignored a paused process, in 1 of about 80 runs | A member sends its hello before it lists the connection, and the test took the hello as proof. A delay between the two gave the same failure in 4 of 4 runs. | The test also waits for the answer to a ping. 0 of 4 with the delay, and 0 of 200 without. |
 | `TestStoreStaysWithinItsLimitWithFullCacheAndBulkUpdate`: 203 MiB against 200, in 1 of 14 runs | The store [checked its size only after collections](../bugs/queued-memtables-exceed-store-memory.md), and its memtables grew between two. | It also checks after each MiB of writes. The test is unchanged. |
 | `TestLogFileOfADiscardedHistoryIsNotAdopted`: no error, in 2 of 275 runs | The restarted cluster repeated the file's commits within the second of that file, and the archiver compared whole seconds. With the file at the start of a second, 80 of 80 runs failed. | [The archiver compares at 250 µs](../bugs/archive-adopted-discarded-log-file-within-its-second.md). The test is unchanged. |
+| None seen, but "idle transactions" reached 250 of 256 MiB | [Flushes allocated more than they needed](../bugs/concurrent-large-inserts-approach-gateway-memory-limit.md). | They allocate less. At most 238 MiB in 44 runs, with the test unchanged. |
 
 ## Failures without a change
 

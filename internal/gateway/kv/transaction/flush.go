@@ -125,9 +125,7 @@ func (t *Transaction) startFlush() {
 		}
 		f, previous := t.takeFlush(kind), t.getLastTask()
 		if f.sizeBytes >= flushThresholdBytes {
-			// The next buffer will probably be as large.
-			buffer.data = make([]byte, 0, min(len(f.buffer.data), flushThresholdBytes)*9/8)
-			buffer.writes = make([]bufferedWrite, 0, len(f.buffer.writes)*9/8)
+			*buffer = f.buffer.newSuccessor()
 		}
 		t.startTask(f.sizeBytes, func(ctx context.Context) error { return f.run(ctx, previous) })
 	}
@@ -310,7 +308,12 @@ func (f *flush) buildRequests(view *metaclient.View) ([]*writeRequest, error) {
 			current = openRequests[owner.GroupID]
 		}
 		if current == nil || len(current.writes) >= targetRequestBytes || current.addedCount >= maxKeyCount {
-			current = &writeRequest{groupID: owner.GroupID, routeVersion: view.Timestamp}
+			var expectedBytes int
+			if current != nil && len(current.writes) < 2*targetRequestBytes {
+				// Growing each request by appending would leave several times the buffer's size as garbage.
+				expectedBytes = len(current.writes)
+			}
+			current = &writeRequest{groupID: owner.GroupID, routeVersion: view.Timestamp, writes: slices.Grow([]byte(nil), expectedBytes)}
 			openRequests[owner.GroupID], requests = current, append(requests, current)
 		}
 		current.writes = storepb.AppendWrite(current.writes, f.transaction.convertKind(write.kind), key, buffer.getValue(write))

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/jackc/pgerrcode"
 
@@ -50,6 +51,8 @@ func (w *bufferedWrite) isOldRow() bool { return w.kind == storepb.Delete && w.v
 type writeBuffer struct {
 	data   []byte
 	writes []bufferedWrite
+	// Once data outgrows its capacity, it gets that for expectedDataBytes, and writes that for expectedWriteCount.
+	expectedDataBytes, expectedWriteCount int
 }
 
 func (b *writeBuffer) add(kind storepb.WriteKind, key, value []byte) error {
@@ -61,6 +64,10 @@ func (b *writeBuffer) add(kind storepb.WriteKind, key, value []byte) error {
 		return sqlerror.Newf(pgerrcode.ProgramLimitExceeded,
 			"row size %d exceeds the maximum of %d bytes", len(key)+len(value), maxWriteBytes)
 	}
+	if dataBytes := len(b.data) + len(key) + len(value); dataBytes > cap(b.data) && dataBytes < b.expectedDataBytes {
+		b.data = slices.Grow(b.data, b.expectedDataBytes-len(b.data))
+		b.writes = slices.Grow(b.writes, max(b.expectedWriteCount-len(b.writes), 0))
+	}
 	b.writes = append(b.writes, bufferedWrite{
 		keyPrefix: getKeyPrefix(key), offset: uint32(len(b.data)), rank: uint32(len(b.writes)),
 		keyLength: uint32(len(key)), valueLength: uint32(len(value)), kind: kind,
@@ -71,6 +78,13 @@ func (b *writeBuffer) add(kind storepb.WriteKind, key, value []byte) error {
 
 func newWriteBuffer() writeBuffer {
 	return writeBuffer{data: make([]byte, 0, initialDataBytes), writes: make([]bufferedWrite, 0, initialWriteCount)}
+}
+
+// newSuccessor returns an empty buffer that will probably get as large as b. It starts small, because its
+// statement may wait for the flush of b after a few writes, and has not reserved the capacity.
+func (b *writeBuffer) newSuccessor() writeBuffer {
+	dataBytes := min(len(b.data), flushThresholdBytes) * 9 / 8
+	return writeBuffer{data: make([]byte, 0, dataBytes/16), expectedDataBytes: dataBytes, expectedWriteCount: len(b.writes) * 9 / 8}
 }
 
 // getEmptied returns an empty buffer that reuses the memory of b, if that is small.
