@@ -72,7 +72,7 @@ func (s *statement) analyzeTable(table *catalog.Table, isNamed bool) error {
 	}
 	next := table.Clone()
 	next.Statistics = collected
-	s.replaceTable(table, next, true)
+	s.replaceTableRebasably(table, next)
 	return nil
 }
 

@@ -179,7 +179,7 @@ func (s *statement) validateConstraint(table *catalog.Table, name string) error 
 	isEnforced := !s.HasChanged(table) || !s.HasChanged(parent)
 	next := table.Clone()
 	next.FindForeignKey(name).IsNotValid = false
-	s.replaceTable(table, next, true)
+	s.replaceTableRebasably(table, next)
 	return s.validateForeignKey(table.GetKey(), name, isEnforced)
 }
 

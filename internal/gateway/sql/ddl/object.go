@@ -100,7 +100,11 @@ func (t *Transaction) putEntry(entry catalog.Entry) {
 	t.setEntry(entry.GetID(), entry)
 	for _, id := range listRequiredIDs(t.schema, entry) {
 		if required := t.schema.GetEntry(id); required != nil && !slices.Contains(previousIDs, id) && id != catalog.AdministratorID && !isUsedAtCommit(entry, required) {
-			t.replaceEntry(required, catalog.CloneEntry(required))
+			if table, isTable := required.(*catalog.Table); isTable && (entry.GetKind() == catalog.KindView || entry.GetKind() == catalog.KindMaterializedView) {
+				t.replaceTableRebasably(table, table.Clone())
+			} else {
+				t.replaceEntry(required, catalog.CloneEntry(required))
+			}
 		}
 	}
 }

@@ -143,7 +143,7 @@ func (s *statement) validatePendingCheck(reader *kv.Reader, table *catalog.Table
 func (s *statement) validateCheck(table *catalog.Table, name string) error {
 	next, isEnforced := table.Clone(), !s.HasChanged(table)
 	markValid(next, next.FindCheck(name))
-	s.replaceTable(table, next, true)
+	s.replaceTableRebasably(table, next)
 	if isEnforced {
 		return s.checkRows(s.host.GetReader(), next)
 	}

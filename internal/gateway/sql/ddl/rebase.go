@@ -21,7 +21,7 @@ func (t *Transaction) Rebase(committed *catalog.Catalog) (*catalog.Catalog, erro
 	}
 	replacedIDs := map[uint32]bool{}
 	for _, entry := range replaced {
-		if !isSameDefinition(entry, committed.GetEntry(entry.GetID())) {
+		if !isSameDefinition(entry, committed.GetEntry(entry.GetID())) && t.changes[entry.GetID()].findNewBase(committed) == nil {
 			return nil, NewConcurrentChangeError(entry)
 		}
 		replacedIDs[entry.GetID()] = true

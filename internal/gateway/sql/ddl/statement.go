@@ -137,6 +137,9 @@ func (t *Transaction) Execute(ctx context.Context, node *pg.Node, evaluation *ex
 func (t *Transaction) executeOnce(ctx context.Context, node *pg.Node, evaluation *expr.Context, isOnlyStatement bool) error {
 	t.schema = t.host.ApplySearchPath(t.schema)
 	t.adoptEarlierAssignments()
+	if err := t.rebaseTables(t.host.GetReader()); err != nil {
+		return err
+	}
 	t.addedForeignKeys = nil
 	s := &statement{Transaction: t, ctx: ctx, evaluation: evaluation, isOnlyStatement: isOnlyStatement}
 	if err := s.checkVersion3Names(node); err != nil {

@@ -91,7 +91,8 @@ func (t *Transaction) lockObjects(ctx context.Context, mode metapb.ObjectLockMod
 	}
 	for _, id := range objectIDs {
 		stored := committed.GetEntry(getStoringEntryID(committed.GetEntry(id)))
-		if !isSameDefinition(stored, latest.GetEntry(stored.GetID())) {
+		// The strong lock precedes a change that is not rebasable.
+		if !isSameDefinition(stored, latest.GetEntry(stored.GetID())) && (mode == metapb.ModeSchemaChange || t.changes[id].findNewBase(latest) == nil) {
 			return markLockWaitConflict(NewConcurrentChangeError(stored))
 		}
 		if table, isTable := committed.GetEntry(id).(*catalog.Table); isTable && mode == metapb.ModeSchemaChange {

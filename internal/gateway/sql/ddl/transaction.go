@@ -95,6 +95,8 @@ type pendingChange struct {
 	// keepsWriters reports that concurrent writers of committed write correctly for working too.
 	keepsWriters bool
 	isTruncated  bool
+	// isRebasable reports that only replaceTableRebasably has changed the table.
+	isRebasable bool
 	// isMoved reports that a statement has changed the name of the table's schema.
 	isMoved bool
 	// hasWritesOfEarlierIdentity reports that the replica identity has changed after the transaction wrote the table.
@@ -150,7 +152,7 @@ func (t *Transaction) replaceTable(previous, next *catalog.Table, keepsWriters b
 		t.changes[changed.ID] = change
 	}
 	change.working, change.keepsWriters = next, change.keepsWriters && keepsWriters
-	change.isOnlyReferenced = change.isOnlyReferenced && keepsWriters
+	change.isOnlyReferenced, change.isRebasable = change.isOnlyReferenced && keepsWriters, false
 	change.isMoved = change.isMoved || previous != nil && next != nil && previous.Schema != next.Schema
 	if previous != nil && next != nil && !hasSameReplicaIdentity(previous, next) && t.host.HasWritten(next.ID) {
 		change.hasWritesOfEarlierIdentity = true
@@ -262,6 +264,9 @@ func (t *Transaction) PrepareCommit(ctx context.Context) error {
 	}
 	required, err := t.lockRepublishedTables(ctx)
 	if err != nil {
+		return err
+	}
+	if err := t.rebaseTablesOntoLatest(ctx); err != nil {
 		return err
 	}
 	if err := t.adoptBoundDefinitions(ctx); err != nil {
