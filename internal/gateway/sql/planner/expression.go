@@ -31,9 +31,6 @@ func (b *binder) bindExpression(s *scope, node *pg.Node) (expr.Expr, error) {
 	b.operandCollation = defaultCollation
 	result, err := b.dispatchExpression(s, node)
 	s.expressionDepth--
-	if err == nil {
-		result, err = s.markSimplifiedForm(node, result)
-	}
 	if err != nil {
 		return nil, b.locateError(err, getOwnLocation(node))
 	}
@@ -207,7 +204,7 @@ func (b *binder) bindBooleanOperation(s *scope, node *pg.BoolExpr, isPredicate b
 	case "OR":
 		return expr.NewOr(terms...)
 	}
-	if s.keepsNegatedOperand(node) {
+	if s.isGroupKey(node.Args[0]) { // NewNot would merge with the key and hide it.
 		return &expr.Not{Operand: terms[0]}, nil
 	}
 	return expr.NewNot(terms[0])

@@ -21,8 +21,6 @@ type keySyntax struct {
 	hasMergeableKey bool
 	repeatedKeys    []*repeatedKey
 	groupKeys       []*pg.Node
-	// simplifiableForms is the result of listSimplifiableForms, if there are grouping sets.
-	simplifiableForms []*pg.Node
 }
 
 // repeatedKey has a subquery or a volatile call, and occurs several times. It is bound once.
@@ -46,9 +44,6 @@ func (b *binder) analyzeKeySyntax(node *pg.SelectStmt) (result keySyntax) {
 	}
 	result.hasMergeableKey = slices.ContainsFunc(keys, isMergeable)
 	result.groupKeys = slices.Clip(keys)
-	if result.hasGroupingSets {
-		result.simplifiableForms = listSimplifiableForms(keys)
-	}
 	keys = append(keys, node.DistinctClause...)
 	for _, element := range node.SortClause {
 		keys = append(keys, element.GetSortBy().Node)
@@ -155,6 +150,11 @@ func areEqualMessages(left, right protoreflect.Message, haveSameTarget func(firs
 		return areEqual && (left.Has(field) || compareField(field, value))
 	})
 	return areEqual
+}
+
+// isGroupKey reports whether node is written as a group key. It is false in a clause that matches no keys.
+func (s *scope) isGroupKey(node *pg.Node) bool {
+	return s.matchesKeys && s.block == s.query && slices.ContainsFunc(s.groupKeys, func(key *pg.Node) bool { return areEqualWithoutQualifiers(key, node) })
 }
 
 // findRepeatedKey returns the first repeated key of which node may be an occurrence, outside the arguments of aggregates, or nil.

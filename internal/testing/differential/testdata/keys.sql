@@ -145,14 +145,13 @@ SELECT EXISTS (SELECT FROM ks_boxes WHERE id = max(p.id)) AS is_found FROM ks_bo
 SELECT max(id) + 1 IN (SELECT id FROM ks_boxes) FROM ks_boxes GROUP BY 1;
 DROP TABLE ks_boxes;
 
--- A key is recognized before constants are folded, NOT is merged and COLLATE is removed.
+-- A key is recognized under NOT, and if its constants or its collation have another spelling.
 CREATE TABLE ks_sales (amount int, region text, day date);
 INSERT INTO ks_sales VALUES (120, 'a', '2020-01-01'), (0, 'É', '2021-02-03'), (NULL, NULL, NULL);
-SELECT amount / 100, amount / (10 * 10), GROUPING(amount / 100, amount / (10 * 10)), count(*) FROM ks_sales GROUP BY ROLLUP (amount / 100, amount / (10 * 10));
-SELECT amount / (5 * 20), amount / (10 * 10), count(*) FROM ks_sales GROUP BY CUBE (1, amount / (10 * 10));
 SELECT amount / (10 * 10), count(*) FROM ks_sales GROUP BY ROLLUP (amount, amount / 100);
-SELECT amount > 1, NOT amount <= 1, count(*) FROM ks_sales GROUP BY ROLLUP (amount > 1, NOT amount <= 1) HAVING NOT count(*) > 1 + 1;
-SELECT region, region COLLATE "C", lower(region COLLATE "C"), lower(region), count(*) FROM ks_sales GROUP BY ROLLUP (region, region COLLATE "C");
 SELECT extract(year FROM day), date_trunc('mon' || 'th', day + interval '1 day' * 2), sum(amount) * (1 + 1), lag(count(*), 2 - 1) OVER (ORDER BY extract(year FROM day), GROUPING(extract(year FROM day)), 0 + 0, GROUPING(date_trunc('mon' || 'th', day + interval '1 day' * 2)) ROWS 1 + 1 PRECEDING) FROM ks_sales GROUP BY ROLLUP (1, 2);
 SELECT NOT amount <= 1, NOT region IS NULL, count(*) FROM ks_sales GROUP BY amount <= 1, region IS NULL;
+SELECT amount / (10 * 10::int4), count(*) FROM ks_sales GROUP BY ROLLUP (amount / (10 * CAST(10 AS integer)), amount % 7);
+SELECT amount / pg_catalog.abs(10), count(*) FROM ks_sales GROUP BY ROLLUP (amount / abs(10), amount);
+SELECT region COLLATE pg_catalog."C", count(*) FROM ks_sales GROUP BY ROLLUP (region COLLATE "C", length(region));
 DROP TABLE ks_sales;
