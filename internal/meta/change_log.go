@@ -42,7 +42,8 @@ func (l *leader) listSlots(ctx context.Context, _ *metapb.Empty) (*metapb.SlotLi
 	if err := l.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}
-	return &metapb.SlotList{Slots: l.machine.ListSlots(), RecoveryTimestamp: new(l.machine.GetRecovery().GetTimestamp())}, nil
+	slots, recovery := l.machine.ListSlots(), l.machine.GetRecovery()
+	return &metapb.SlotList{Slots: slots, RecoveryTimestamp: new(recovery.GetTimestamp()), LastSurvey: recovery.GetLastSurvey()}, nil
 }
 
 // confirmPresent returns a time of this call, with the timestamp that was the latest then.

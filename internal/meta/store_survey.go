@@ -247,7 +247,7 @@ func (s *storeSurvey) buildCommand(ctx context.Context) *metapb.BeginRecoveryCom
 	reportingIDs := s.listReportingStoreIDs()
 	view := s.machine.GetView()
 	dropped := s.findDroppedGroups(ctx, &view, reportingIDs)
-	command := &metapb.BeginRecoveryCommand{NewestTimestamp: dropped.Timestamp}
+	command := &metapb.BeginRecoveryCommand{NewestTimestamp: dropped.Timestamp, SurveyTime: s.readWallTime()}
 	holders, destinations := s.listHolders(view.Topology), ranges.DestinationPositions{}
 	command.Groups = s.addUnreportedGroups(holders, view.Topology, dropped)
 	survivors := map[uint32]replication.Survivors{}

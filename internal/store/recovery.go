@@ -100,5 +100,9 @@ func (s *server) recoverGroup(ctx context.Context, request *storepb.RecoverReque
 			return nil, err
 		}
 	}
-	return s.propose(ctx, request.GroupId, mvcc.CommandRecover, request)
+	outcome, err := s.propose(ctx, request.GroupId, mvcc.CommandRecover, request)
+	if err == nil {
+		outcome.NewestTimestamp = group.GetNewestTimestamp()
+	}
+	return outcome, err
 }

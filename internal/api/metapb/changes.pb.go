@@ -416,8 +416,10 @@ type SlotList struct {
 	Slots []*Slot                `protobuf:"bytes,1,rep,name=slots,proto3" json:"slots,omitempty"`
 	// recovery_timestamp is that of the last recovery, which has invalidated all slots, or 0. Release 0.4 omits it.
 	RecoveryTimestamp *uint64 `protobuf:"varint,2,opt,name=recovery_timestamp,json=recoveryTimestamp,proto3,oneof" json:"recovery_timestamp,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// last_survey is set once meta has lost entries, and with them the progress of its slots. Release 0.4 omits it.
+	LastSurvey    *SurveyResult `protobuf:"bytes,3,opt,name=last_survey,json=lastSurvey,proto3" json:"last_survey,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SlotList) Reset() {
@@ -462,6 +464,13 @@ func (x *SlotList) GetRecoveryTimestamp() uint64 {
 		return *x.RecoveryTimestamp
 	}
 	return 0
+}
+
+func (x *SlotList) GetLastSurvey() *SurveyResult {
+	if x != nil {
+		return x.LastSurvey
+	}
+	return nil
 }
 
 // Publication makes indexes readable whose entries a job has attached as files. The change log lacks those entries, so
@@ -937,7 +946,7 @@ var File_internal_api_metapb_changes_proto protoreflect.FileDescriptor
 const file_internal_api_metapb_changes_proto_rawDesc = "" +
 	"\n" +
 	"!internal/api/metapb/changes.proto\x12\n" +
-	"ordex.meta\x1a!internal/api/metapb/history.proto\x1a!internal/api/metapb/records.proto\x1a\"internal/api/storepb/changes.proto\"\x82\x03\n" +
+	"ordex.meta\x1a!internal/api/metapb/history.proto\x1a!internal/api/metapb/records.proto\x1a\"internal/api/metapb/recovery.proto\x1a\"internal/api/storepb/changes.proto\"\x82\x03\n" +
 	"\x04Slot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.ordex.meta.SlotKindR\x04kind\x12+\n" +
@@ -957,10 +966,12 @@ const file_internal_api_metapb_changes_proto_rawDesc = "" +
 	"is_reading\x18\f \x01(\bR\tisReading\"g\n" +
 	"\x0fEditSlotRequest\x12.\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x16.ordex.meta.SlotActionR\x06action\x12$\n" +
-	"\x04slot\x18\x02 \x01(\v2\x10.ordex.meta.SlotR\x04slot\"}\n" +
+	"\x04slot\x18\x02 \x01(\v2\x10.ordex.meta.SlotR\x04slot\"\xb8\x01\n" +
 	"\bSlotList\x12&\n" +
 	"\x05slots\x18\x01 \x03(\v2\x10.ordex.meta.SlotR\x05slots\x122\n" +
-	"\x12recovery_timestamp\x18\x02 \x01(\x04H\x00R\x11recoveryTimestamp\x88\x01\x01B\x15\n" +
+	"\x12recovery_timestamp\x18\x02 \x01(\x04H\x00R\x11recoveryTimestamp\x88\x01\x01\x129\n" +
+	"\vlast_survey\x18\x03 \x01(\v2\x18.ordex.meta.SurveyResultR\n" +
+	"lastSurveyB\x15\n" +
 	"\x13_recovery_timestamp\"n\n" +
 	"\vPublication\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1b\n" +
@@ -1058,10 +1069,11 @@ var file_internal_api_metapb_changes_proto_goTypes = []any{
 	(*ChangeInterval)(nil),           // 12: ordex.meta.ChangeInterval
 	nil,                              // 13: ordex.meta.ChangeLog.CapturingGroupIdsEntry
 	nil,                              // 14: ordex.meta.ChangeInterval.CountersEntry
-	(*storepb.CaptureSettings)(nil),  // 15: ordex.store.CaptureSettings
-	(*Position)(nil),                 // 16: ordex.meta.Position
-	(*ClockChunk)(nil),               // 17: ordex.meta.ClockChunk
-	(*CatalogEdit)(nil),              // 18: ordex.meta.CatalogEdit
+	(*SurveyResult)(nil),             // 15: ordex.meta.SurveyResult
+	(*storepb.CaptureSettings)(nil),  // 16: ordex.store.CaptureSettings
+	(*Position)(nil),                 // 17: ordex.meta.Position
+	(*ClockChunk)(nil),               // 18: ordex.meta.ClockChunk
+	(*CatalogEdit)(nil),              // 19: ordex.meta.CatalogEdit
 }
 var file_internal_api_metapb_changes_proto_depIdxs = []int32{
 	0,  // 0: ordex.meta.Slot.kind:type_name -> ordex.meta.SlotKind
@@ -1069,23 +1081,24 @@ var file_internal_api_metapb_changes_proto_depIdxs = []int32{
 	2,  // 2: ordex.meta.EditSlotRequest.action:type_name -> ordex.meta.SlotAction
 	3,  // 3: ordex.meta.EditSlotRequest.slot:type_name -> ordex.meta.Slot
 	3,  // 4: ordex.meta.SlotList.slots:type_name -> ordex.meta.Slot
-	3,  // 5: ordex.meta.ChangeLog.slots:type_name -> ordex.meta.Slot
-	15, // 6: ordex.meta.ChangeLog.capture:type_name -> ordex.store.CaptureSettings
-	13, // 7: ordex.meta.ChangeLog.capturing_group_ids:type_name -> ordex.meta.ChangeLog.CapturingGroupIdsEntry
-	6,  // 8: ordex.meta.ChangeLog.publications:type_name -> ordex.meta.Publication
-	16, // 9: ordex.meta.ConfirmCaptureCommand.positions:type_name -> ordex.meta.Position
-	3,  // 10: ordex.meta.TruncateChangeLogRequest.stalled_slot:type_name -> ordex.meta.Slot
-	3,  // 11: ordex.meta.ChangeIntervalReply.slot:type_name -> ordex.meta.Slot
-	12, // 12: ordex.meta.ChangeIntervalReply.interval:type_name -> ordex.meta.ChangeInterval
-	17, // 13: ordex.meta.ChangeInterval.clock:type_name -> ordex.meta.ClockChunk
-	18, // 14: ordex.meta.ChangeInterval.catalog_edits:type_name -> ordex.meta.CatalogEdit
-	6,  // 15: ordex.meta.ChangeInterval.publications:type_name -> ordex.meta.Publication
-	14, // 16: ordex.meta.ChangeInterval.counters:type_name -> ordex.meta.ChangeInterval.CountersEntry
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	15, // 5: ordex.meta.SlotList.last_survey:type_name -> ordex.meta.SurveyResult
+	3,  // 6: ordex.meta.ChangeLog.slots:type_name -> ordex.meta.Slot
+	16, // 7: ordex.meta.ChangeLog.capture:type_name -> ordex.store.CaptureSettings
+	13, // 8: ordex.meta.ChangeLog.capturing_group_ids:type_name -> ordex.meta.ChangeLog.CapturingGroupIdsEntry
+	6,  // 9: ordex.meta.ChangeLog.publications:type_name -> ordex.meta.Publication
+	17, // 10: ordex.meta.ConfirmCaptureCommand.positions:type_name -> ordex.meta.Position
+	3,  // 11: ordex.meta.TruncateChangeLogRequest.stalled_slot:type_name -> ordex.meta.Slot
+	3,  // 12: ordex.meta.ChangeIntervalReply.slot:type_name -> ordex.meta.Slot
+	12, // 13: ordex.meta.ChangeIntervalReply.interval:type_name -> ordex.meta.ChangeInterval
+	18, // 14: ordex.meta.ChangeInterval.clock:type_name -> ordex.meta.ClockChunk
+	19, // 15: ordex.meta.ChangeInterval.catalog_edits:type_name -> ordex.meta.CatalogEdit
+	6,  // 16: ordex.meta.ChangeInterval.publications:type_name -> ordex.meta.Publication
+	14, // 17: ordex.meta.ChangeInterval.counters:type_name -> ordex.meta.ChangeInterval.CountersEntry
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_changes_proto_init() }
@@ -1095,6 +1108,7 @@ func file_internal_api_metapb_changes_proto_init() {
 	}
 	file_internal_api_metapb_history_proto_init()
 	file_internal_api_metapb_records_proto_init()
+	file_internal_api_metapb_recovery_proto_init()
 	file_internal_api_metapb_changes_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

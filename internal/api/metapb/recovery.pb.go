@@ -55,8 +55,10 @@ type Recovery struct {
 	LostHistory *LostHistory `protobuf:"bytes,14,opt,name=lost_history,json=lostHistory,proto3" json:"lost_history,omitempty"`
 	// has_untraced_moves is set only in a ClusterStatus. The search then waits for accepts_untraced_moves.
 	HasUntracedMoves bool `protobuf:"varint,15,opt,name=has_untraced_moves,json=hasUntracedMoves,proto3" json:"has_untraced_moves,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// last_survey is that of meta's last loss. Only archivers read it, so a member of 0.4 may lack it too.
+	LastSurvey    *SurveyResult `protobuf:"bytes,16,opt,name=last_survey,json=lastSurvey,proto3" json:"last_survey,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -194,6 +196,78 @@ func (x *Recovery) GetHasUntracedMoves() bool {
 	return false
 }
 
+func (x *Recovery) GetLastSurvey() *SurveyResult {
+	if x != nil {
+		return x.LastSurvey
+	}
+	return nil
+}
+
+// SurveyResult bounds the history that the cluster had before meta lost entries.
+type SurveyResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// newest_timestamp is the highest that meta or a store had seen. It rises as groups reopen, since a restarted replica
+	// applies its log only after the survey.
+	NewestTimestamp uint64 `protobuf:"varint,1,opt,name=newest_timestamp,json=newestTimestamp,proto3" json:"newest_timestamp,omitempty"`
+	// time is that of the survey of the stores, in microseconds since 1970.
+	Time int64 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	// end_timestamp is meta's first after the lost entries.
+	EndTimestamp  uint64 `protobuf:"varint,3,opt,name=end_timestamp,json=endTimestamp,proto3" json:"end_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SurveyResult) Reset() {
+	*x = SurveyResult{}
+	mi := &file_internal_api_metapb_recovery_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SurveyResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SurveyResult) ProtoMessage() {}
+
+func (x *SurveyResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_metapb_recovery_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SurveyResult.ProtoReflect.Descriptor instead.
+func (*SurveyResult) Descriptor() ([]byte, []int) {
+	return file_internal_api_metapb_recovery_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SurveyResult) GetNewestTimestamp() uint64 {
+	if x != nil {
+		return x.NewestTimestamp
+	}
+	return 0
+}
+
+func (x *SurveyResult) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *SurveyResult) GetEndTimestamp() uint64 {
+	if x != nil {
+		return x.EndTimestamp
+	}
+	return 0
+}
+
 // LostHistory delimits the entries that meta has lost.
 type LostHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -212,7 +286,7 @@ type LostHistory struct {
 
 func (x *LostHistory) Reset() {
 	*x = LostHistory{}
-	mi := &file_internal_api_metapb_recovery_proto_msgTypes[1]
+	mi := &file_internal_api_metapb_recovery_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +298,7 @@ func (x *LostHistory) String() string {
 func (*LostHistory) ProtoMessage() {}
 
 func (x *LostHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_recovery_proto_msgTypes[1]
+	mi := &file_internal_api_metapb_recovery_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +311,7 @@ func (x *LostHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostHistory.ProtoReflect.Descriptor instead.
 func (*LostHistory) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_recovery_proto_rawDescGZIP(), []int{1}
+	return file_internal_api_metapb_recovery_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LostHistory) GetStartTimestamp() uint64 {
@@ -289,7 +363,7 @@ type GroupLoss struct {
 
 func (x *GroupLoss) Reset() {
 	*x = GroupLoss{}
-	mi := &file_internal_api_metapb_recovery_proto_msgTypes[2]
+	mi := &file_internal_api_metapb_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +375,7 @@ func (x *GroupLoss) String() string {
 func (*GroupLoss) ProtoMessage() {}
 
 func (x *GroupLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_recovery_proto_msgTypes[2]
+	mi := &file_internal_api_metapb_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +388,7 @@ func (x *GroupLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLoss.ProtoReflect.Descriptor instead.
 func (*GroupLoss) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_recovery_proto_rawDescGZIP(), []int{2}
+	return file_internal_api_metapb_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GroupLoss) GetRequired() *Position {
@@ -352,13 +426,15 @@ type BeginRecoveryCommand struct {
 	UncheckedGroupIds []uint32 `protobuf:"varint,6,rep,packed,name=unchecked_group_ids,json=uncheckedGroupIds,proto3" json:"unchecked_group_ids,omitempty"`
 	// accepts_untraced_moves lets the search end although keys may have moved to unknown groups. The leader does not log it.
 	AcceptsUntracedMoves bool `protobuf:"varint,7,opt,name=accepts_untraced_moves,json=acceptsUntracedMoves,proto3" json:"accepts_untraced_moves,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// survey_time accompanies newest_timestamp, in microseconds since 1970. Release 0.4 omits it.
+	SurveyTime    int64 `protobuf:"varint,8,opt,name=survey_time,json=surveyTime,proto3" json:"survey_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginRecoveryCommand) Reset() {
 	*x = BeginRecoveryCommand{}
-	mi := &file_internal_api_metapb_recovery_proto_msgTypes[3]
+	mi := &file_internal_api_metapb_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +446,7 @@ func (x *BeginRecoveryCommand) String() string {
 func (*BeginRecoveryCommand) ProtoMessage() {}
 
 func (x *BeginRecoveryCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_recovery_proto_msgTypes[3]
+	mi := &file_internal_api_metapb_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +459,7 @@ func (x *BeginRecoveryCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRecoveryCommand.ProtoReflect.Descriptor instead.
 func (*BeginRecoveryCommand) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_recovery_proto_rawDescGZIP(), []int{3}
+	return file_internal_api_metapb_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BeginRecoveryCommand) GetLosses() []*GroupLoss {
@@ -435,6 +511,13 @@ func (x *BeginRecoveryCommand) GetAcceptsUntracedMoves() bool {
 	return false
 }
 
+func (x *BeginRecoveryCommand) GetSurveyTime() int64 {
+	if x != nil {
+		return x.SurveyTime
+	}
+	return 0
+}
+
 // AdvanceRecoveryCommand records finished steps of the Recovery with timestamp.
 type AdvanceRecoveryCommand struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -449,14 +532,16 @@ type AdvanceRecoveryCommand struct {
 	// unmoved_group_ids leave the search, since no lost move concerns them. From cluster version 5 on.
 	UnmovedGroupIds []uint32 `protobuf:"varint,7,rep,packed,name=unmoved_group_ids,json=unmovedGroupIds,proto3" json:"unmoved_group_ids,omitempty"`
 	// found_groups join the search as closed groups, with these survivors. Only lost entries have created them. From cluster version 5 on.
-	FoundGroups   []*Position `protobuf:"bytes,8,rep,name=found_groups,json=foundGroups,proto3" json:"found_groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FoundGroups []*Position `protobuf:"bytes,8,rep,name=found_groups,json=foundGroups,proto3" json:"found_groups,omitempty"`
+	// newest_timestamp is the highest of a version in the reopened group. Release 0.4 omits it.
+	NewestTimestamp uint64 `protobuf:"varint,9,opt,name=newest_timestamp,json=newestTimestamp,proto3" json:"newest_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AdvanceRecoveryCommand) Reset() {
 	*x = AdvanceRecoveryCommand{}
-	mi := &file_internal_api_metapb_recovery_proto_msgTypes[4]
+	mi := &file_internal_api_metapb_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +553,7 @@ func (x *AdvanceRecoveryCommand) String() string {
 func (*AdvanceRecoveryCommand) ProtoMessage() {}
 
 func (x *AdvanceRecoveryCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_recovery_proto_msgTypes[4]
+	mi := &file_internal_api_metapb_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +566,7 @@ func (x *AdvanceRecoveryCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceRecoveryCommand.ProtoReflect.Descriptor instead.
 func (*AdvanceRecoveryCommand) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_recovery_proto_rawDescGZIP(), []int{4}
+	return file_internal_api_metapb_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AdvanceRecoveryCommand) GetTimestamp() uint64 {
@@ -540,6 +625,13 @@ func (x *AdvanceRecoveryCommand) GetFoundGroups() []*Position {
 	return nil
 }
 
+func (x *AdvanceRecoveryCommand) GetNewestTimestamp() uint64 {
+	if x != nil {
+		return x.NewestTimestamp
+	}
+	return 0
+}
+
 // MemberPreview is the state that a member of meta would have after its whole log.
 type MemberPreview struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -564,7 +656,7 @@ type MemberPreview struct {
 
 func (x *MemberPreview) Reset() {
 	*x = MemberPreview{}
-	mi := &file_internal_api_metapb_recovery_proto_msgTypes[5]
+	mi := &file_internal_api_metapb_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +668,7 @@ func (x *MemberPreview) String() string {
 func (*MemberPreview) ProtoMessage() {}
 
 func (x *MemberPreview) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_metapb_recovery_proto_msgTypes[5]
+	mi := &file_internal_api_metapb_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +681,7 @@ func (x *MemberPreview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberPreview.ProtoReflect.Descriptor instead.
 func (*MemberPreview) Descriptor() ([]byte, []int) {
-	return file_internal_api_metapb_recovery_proto_rawDescGZIP(), []int{5}
+	return file_internal_api_metapb_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MemberPreview) GetTimestamp() uint64 {
@@ -681,7 +773,7 @@ var File_internal_api_metapb_recovery_proto protoreflect.FileDescriptor
 const file_internal_api_metapb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/api/metapb/recovery.proto\x12\n" +
-	"ordex.meta\x1a!internal/api/metapb/records.proto\x1a*internal/api/replicationpb/placement.proto\"\x87\x06\n" +
+	"ordex.meta\x1a!internal/api/metapb/records.proto\x1a*internal/api/replicationpb/placement.proto\"\xc2\x06\n" +
 	"\bRecovery\x12$\n" +
 	"\x0eis_meta_behind\x18\x01 \x01(\bR\fisMetaBehind\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x1e\n" +
@@ -700,10 +792,16 @@ const file_internal_api_metapb_recovery_proto_rawDesc = "" +
 	"minStoreId\x12T\n" +
 	"\x10unchecked_epochs\x18\r \x03(\v2).ordex.meta.Recovery.UncheckedEpochsEntryR\x0funcheckedEpochs\x12:\n" +
 	"\flost_history\x18\x0e \x01(\v2\x17.ordex.meta.LostHistoryR\vlostHistory\x12,\n" +
-	"\x12has_untraced_moves\x18\x0f \x01(\bR\x10hasUntracedMoves\x1aB\n" +
+	"\x12has_untraced_moves\x18\x0f \x01(\bR\x10hasUntracedMoves\x129\n" +
+	"\vlast_survey\x18\x10 \x01(\v2\x18.ordex.meta.SurveyResultR\n" +
+	"lastSurvey\x1aB\n" +
 	"\x14UncheckedEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc6\x02\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"r\n" +
+	"\fSurveyResult\x12)\n" +
+	"\x10newest_timestamp\x18\x01 \x01(\x04R\x0fnewestTimestamp\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\x12#\n" +
+	"\rend_timestamp\x18\x03 \x01(\x04R\fendTimestamp\"\xc6\x02\n" +
 	"\vLostHistory\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12#\n" +
 	"\rend_timestamp\x18\x02 \x01(\x04R\fendTimestamp\x12 \n" +
@@ -717,7 +815,7 @@ const file_internal_api_metapb_recovery_proto_rawDesc = "" +
 	"\tGroupLoss\x120\n" +
 	"\brequired\x18\x01 \x01(\v2\x14.ordex.meta.PositionR\brequired\x120\n" +
 	"\bsurvivor\x18\x02 \x01(\v2\x14.ordex.meta.PositionR\bsurvivor\x12!\n" +
-	"\fis_abandoned\x18\x03 \x01(\bR\visAbandoned\"\xf0\x02\n" +
+	"\fis_abandoned\x18\x03 \x01(\bR\visAbandoned\"\x91\x03\n" +
 	"\x14BeginRecoveryCommand\x12-\n" +
 	"\x06losses\x18\x01 \x03(\v2\x15.ordex.meta.GroupLossR\x06losses\x126\n" +
 	"\x06groups\x18\x02 \x03(\v2\x1e.ordex.replication.GroupRecordR\x06groups\x12,\n" +
@@ -726,7 +824,9 @@ const file_internal_api_metapb_recovery_proto_rawDesc = "" +
 	"\vkept_tables\x18\x05 \x03(\v2\x11.ordex.meta.TableR\n" +
 	"keptTables\x12.\n" +
 	"\x13unchecked_group_ids\x18\x06 \x03(\rR\x11uncheckedGroupIds\x124\n" +
-	"\x16accepts_untraced_moves\x18\a \x01(\bR\x14acceptsUntracedMoves\"\xf3\x02\n" +
+	"\x16accepts_untraced_moves\x18\a \x01(\bR\x14acceptsUntracedMoves\x12\x1f\n" +
+	"\vsurvey_time\x18\b \x01(\x03R\n" +
+	"surveyTime\"\x9e\x03\n" +
 	"\x16AdvanceRecoveryCommand\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1f\n" +
 	"\vends_search\x18\x02 \x01(\bR\n" +
@@ -737,7 +837,8 @@ const file_internal_api_metapb_recovery_proto_rawDesc = "" +
 	"\x16has_advanced_sequences\x18\x05 \x01(\bR\x14hasAdvancedSequences\x12,\n" +
 	"\x12verified_table_ids\x18\x06 \x03(\rR\x10verifiedTableIds\x12*\n" +
 	"\x11unmoved_group_ids\x18\a \x03(\rR\x0funmovedGroupIds\x127\n" +
-	"\ffound_groups\x18\b \x03(\v2\x14.ordex.meta.PositionR\vfoundGroups\"\xa7\x04\n" +
+	"\ffound_groups\x18\b \x03(\v2\x14.ordex.meta.PositionR\vfoundGroups\x12)\n" +
+	"\x10newest_timestamp\x18\t \x01(\x04R\x0fnewestTimestamp\"\xa7\x04\n" +
 	"\rMemberPreview\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12(\n" +
 	"\x10last_commit_time\x18\x02 \x01(\x03R\x0elastCommitTime\x12'\n" +
@@ -766,44 +867,46 @@ func file_internal_api_metapb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_api_metapb_recovery_proto_rawDescData
 }
 
-var file_internal_api_metapb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_api_metapb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_api_metapb_recovery_proto_goTypes = []any{
 	(*Recovery)(nil),                  // 0: ordex.meta.Recovery
-	(*LostHistory)(nil),               // 1: ordex.meta.LostHistory
-	(*GroupLoss)(nil),                 // 2: ordex.meta.GroupLoss
-	(*BeginRecoveryCommand)(nil),      // 3: ordex.meta.BeginRecoveryCommand
-	(*AdvanceRecoveryCommand)(nil),    // 4: ordex.meta.AdvanceRecoveryCommand
-	(*MemberPreview)(nil),             // 5: ordex.meta.MemberPreview
-	nil,                               // 6: ordex.meta.Recovery.UncheckedEpochsEntry
-	nil,                               // 7: ordex.meta.LostHistory.RequiredIndexesEntry
-	(*Position)(nil),                  // 8: ordex.meta.Position
-	(*replicationpb.GroupRecord)(nil), // 9: ordex.replication.GroupRecord
-	(*Table)(nil),                     // 10: ordex.meta.Table
-	(*Store)(nil),                     // 11: ordex.meta.Store
-	(*ReplacedTable)(nil),             // 12: ordex.meta.ReplacedTable
+	(*SurveyResult)(nil),              // 1: ordex.meta.SurveyResult
+	(*LostHistory)(nil),               // 2: ordex.meta.LostHistory
+	(*GroupLoss)(nil),                 // 3: ordex.meta.GroupLoss
+	(*BeginRecoveryCommand)(nil),      // 4: ordex.meta.BeginRecoveryCommand
+	(*AdvanceRecoveryCommand)(nil),    // 5: ordex.meta.AdvanceRecoveryCommand
+	(*MemberPreview)(nil),             // 6: ordex.meta.MemberPreview
+	nil,                               // 7: ordex.meta.Recovery.UncheckedEpochsEntry
+	nil,                               // 8: ordex.meta.LostHistory.RequiredIndexesEntry
+	(*Position)(nil),                  // 9: ordex.meta.Position
+	(*replicationpb.GroupRecord)(nil), // 10: ordex.replication.GroupRecord
+	(*Table)(nil),                     // 11: ordex.meta.Table
+	(*Store)(nil),                     // 12: ordex.meta.Store
+	(*ReplacedTable)(nil),             // 13: ordex.meta.ReplacedTable
 }
 var file_internal_api_metapb_recovery_proto_depIdxs = []int32{
-	8,  // 0: ordex.meta.Recovery.survivors:type_name -> ordex.meta.Position
-	6,  // 1: ordex.meta.Recovery.unchecked_epochs:type_name -> ordex.meta.Recovery.UncheckedEpochsEntry
-	1,  // 2: ordex.meta.Recovery.lost_history:type_name -> ordex.meta.LostHistory
-	7,  // 3: ordex.meta.LostHistory.required_indexes:type_name -> ordex.meta.LostHistory.RequiredIndexesEntry
-	8,  // 4: ordex.meta.GroupLoss.required:type_name -> ordex.meta.Position
-	8,  // 5: ordex.meta.GroupLoss.survivor:type_name -> ordex.meta.Position
-	2,  // 6: ordex.meta.BeginRecoveryCommand.losses:type_name -> ordex.meta.GroupLoss
-	9,  // 7: ordex.meta.BeginRecoveryCommand.groups:type_name -> ordex.replication.GroupRecord
-	10, // 8: ordex.meta.BeginRecoveryCommand.kept_tables:type_name -> ordex.meta.Table
-	8,  // 9: ordex.meta.AdvanceRecoveryCommand.reopened:type_name -> ordex.meta.Position
-	8,  // 10: ordex.meta.AdvanceRecoveryCommand.found_groups:type_name -> ordex.meta.Position
-	11, // 11: ordex.meta.MemberPreview.stores:type_name -> ordex.meta.Store
-	9,  // 12: ordex.meta.MemberPreview.groups:type_name -> ordex.replication.GroupRecord
-	8,  // 13: ordex.meta.MemberPreview.required:type_name -> ordex.meta.Position
-	0,  // 14: ordex.meta.MemberPreview.recovery:type_name -> ordex.meta.Recovery
-	12, // 15: ordex.meta.MemberPreview.replaced_tables:type_name -> ordex.meta.ReplacedTable
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	9,  // 0: ordex.meta.Recovery.survivors:type_name -> ordex.meta.Position
+	7,  // 1: ordex.meta.Recovery.unchecked_epochs:type_name -> ordex.meta.Recovery.UncheckedEpochsEntry
+	2,  // 2: ordex.meta.Recovery.lost_history:type_name -> ordex.meta.LostHistory
+	1,  // 3: ordex.meta.Recovery.last_survey:type_name -> ordex.meta.SurveyResult
+	8,  // 4: ordex.meta.LostHistory.required_indexes:type_name -> ordex.meta.LostHistory.RequiredIndexesEntry
+	9,  // 5: ordex.meta.GroupLoss.required:type_name -> ordex.meta.Position
+	9,  // 6: ordex.meta.GroupLoss.survivor:type_name -> ordex.meta.Position
+	3,  // 7: ordex.meta.BeginRecoveryCommand.losses:type_name -> ordex.meta.GroupLoss
+	10, // 8: ordex.meta.BeginRecoveryCommand.groups:type_name -> ordex.replication.GroupRecord
+	11, // 9: ordex.meta.BeginRecoveryCommand.kept_tables:type_name -> ordex.meta.Table
+	9,  // 10: ordex.meta.AdvanceRecoveryCommand.reopened:type_name -> ordex.meta.Position
+	9,  // 11: ordex.meta.AdvanceRecoveryCommand.found_groups:type_name -> ordex.meta.Position
+	12, // 12: ordex.meta.MemberPreview.stores:type_name -> ordex.meta.Store
+	10, // 13: ordex.meta.MemberPreview.groups:type_name -> ordex.replication.GroupRecord
+	9,  // 14: ordex.meta.MemberPreview.required:type_name -> ordex.meta.Position
+	0,  // 15: ordex.meta.MemberPreview.recovery:type_name -> ordex.meta.Recovery
+	13, // 16: ordex.meta.MemberPreview.replaced_tables:type_name -> ordex.meta.ReplacedTable
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_metapb_recovery_proto_init() }
@@ -818,7 +921,7 @@ func file_internal_api_metapb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_metapb_recovery_proto_rawDesc), len(file_internal_api_metapb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -331,6 +331,8 @@ type Outcome struct {
 	SkippedRanks []uint32 `protobuf:"varint,18,rep,packed,name=skipped_ranks,json=skippedRanks,proto3" json:"skipped_ranks,omitempty"`
 	// has_skipped_changes reports a key that was skipped for its version alone. Stores of release 0.4 do not set it.
 	HasSkippedChanges bool `protobuf:"varint,44,opt,name=has_skipped_changes,json=hasSkippedChanges,proto3" json:"has_skipped_changes,omitempty"`
+	// newest_timestamp answers a RecoverRequest with the highest of any version. Stores of release 0.4 do not set it.
+	NewestTimestamp uint64 `protobuf:"varint,45,opt,name=newest_timestamp,json=newestTimestamp,proto3" json:"newest_timestamp,omitempty"`
 	// grant answers an AcquireRequest, whatever the code, if the transaction has locks in the leader's lock table.
 	Grant *Grant `protobuf:"bytes,19,opt,name=grant,proto3" json:"grant,omitempty"`
 	// row answers a RowRead whose key is now locked. Its absence says nothing about the key or its lock.
@@ -498,6 +500,13 @@ func (x *Outcome) GetHasSkippedChanges() bool {
 		return x.HasSkippedChanges
 	}
 	return false
+}
+
+func (x *Outcome) GetNewestTimestamp() uint64 {
+	if x != nil {
+		return x.NewestTimestamp
+	}
+	return 0
 }
 
 func (x *Outcome) GetGrant() *Grant {
@@ -1732,7 +1741,7 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"LockHolder\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.ordex.store.TransactionR\vtransaction\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12)\n" +
-	"\x04mode\x18\x03 \x01(\x0e2\x15.ordex.store.LockModeR\x04mode\"\xde\a\n" +
+	"\x04mode\x18\x03 \x01(\x0e2\x15.ordex.store.LockModeR\x04mode\"\x89\b\n" +
 	"\aOutcome\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.ordex.store.CodeR\x04code\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1753,7 +1762,8 @@ const file_internal_api_storepb_store_proto_rawDesc = "" +
 	"\ris_overloaded\x18\x19 \x01(\bR\fisOverloaded\x12!\n" +
 	"\flocked_ranks\x18\x11 \x03(\rR\vlockedRanks\x12#\n" +
 	"\rskipped_ranks\x18\x12 \x03(\rR\fskippedRanks\x12.\n" +
-	"\x13has_skipped_changes\x18, \x01(\bR\x11hasSkippedChanges\x12(\n" +
+	"\x13has_skipped_changes\x18, \x01(\bR\x11hasSkippedChanges\x12)\n" +
+	"\x10newest_timestamp\x18- \x01(\x04R\x0fnewestTimestamp\x12(\n" +
 	"\x05grant\x18\x13 \x01(\v2\x12.ordex.store.GrantR\x05grant\x12(\n" +
 	"\x03row\x18\x14 \x01(\v2\x16.ordex.store.LockedRowR\x03row\x122\n" +
 	"\x15has_locked_references\x18\x15 \x01(\bR\x13hasLockedReferences\x12\x1f\n" +

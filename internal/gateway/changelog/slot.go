@@ -75,6 +75,12 @@ func (c Client) ListSlots(ctx context.Context) ([]*metapb.Slot, error) {
 	return callMeta(ctx, c, c.cluster.Meta.ListSlots)
 }
 
+// FetchLastSurvey returns nil unless meta has been recovered after a loss of entries.
+func (c Client) FetchLastSurvey(ctx context.Context) (*metapb.SurveyResult, error) {
+	list, err := callMeta(ctx, c, c.cluster.Meta.FetchSlotList)
+	return list.GetLastSurvey(), err
+}
+
 // Slot is a slot that this process has claimed. Its methods return ErrSlotLost once another has.
 type Slot struct {
 	Client

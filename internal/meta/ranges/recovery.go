@@ -45,7 +45,8 @@ func reopenGroup(ctx context.Context, cluster Cluster, recovery *metapb.Recovery
 	if err := cluster.callLeader(ctx, groupID, storepb.MethodRecover, request, outcome, func() *storepb.Outcome { return outcome }); err != nil {
 		return err
 	}
-	return cluster.Propose(ctx, metapb.MethodAdvanceRecovery, &metapb.AdvanceRecoveryCommand{Timestamp: recovery.Timestamp, Reopened: getPosition(groupID, outcome)}, nil)
+	command := &metapb.AdvanceRecoveryCommand{Timestamp: recovery.Timestamp, Reopened: getPosition(groupID, outcome), NewestTimestamp: outcome.NewestTimestamp}
+	return cluster.Propose(ctx, metapb.MethodAdvanceRecovery, command, nil)
 }
 
 // listUnownedSpans returns all keys between and around the ranges of a group, also those of no index.

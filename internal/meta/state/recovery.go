@@ -117,9 +117,11 @@ func (s *state) skipLostEntries(request *metapb.BeginRecoveryCommand) {
 	if s.hasVersion(version.Correctness) && len(s.recovery.SearchedGroupIds) == 0 {
 		s.recovery.KnownTimestamp = s.view.Timestamp
 	}
-	endTimestamp := max(s.view.Timestamp, request.NewestTimestamp) + LostTimestampCount
+	newestTimestamp := max(s.view.Timestamp, request.NewestTimestamp)
+	endTimestamp := newestTimestamp + LostTimestampCount
 	if s.recovery.LostHistory == nil || len(s.recovery.SearchedGroupIds) == 0 {
 		s.recovery.LostHistory = s.describeLostHistory(endTimestamp)
+		s.recovery.LastSurvey = &metapb.SurveyResult{NewestTimestamp: newestTimestamp, Time: request.SurveyTime, EndTimestamp: endTimestamp}
 	}
 	s.view.Timestamp = endTimestamp
 	s.log, s.historyLimit = feed.NewLog(s.view.Timestamp), 0
@@ -270,6 +272,9 @@ func (s *state) advanceRecovery(request *metapb.AdvanceRecoveryCommand) (*metapb
 	if position := request.Reopened; s.isClosed(position.GetGroupId()) && position.GetEpoch() >= s.view.Topology.GetGroup(position.GroupId).Epoch {
 		s.forgetSurvivor(position.GroupId)
 		update.Required = append(update.Required, position)
+	}
+	if survey := s.recovery.LastSurvey; request.NewestTimestamp < survey.GetEndTimestamp() {
+		survey.NewestTimestamp = max(survey.NewestTimestamp, request.NewestTimestamp)
 	}
 	s.recovery.HasOutdatedSequences = s.recovery.HasOutdatedSequences && !request.HasAdvancedSequences
 	for _, tableID := range request.VerifiedTableIds {

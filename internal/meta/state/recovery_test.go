@@ -99,3 +99,13 @@ func TestGroupThatTheSurveyEmptiesIsLagging(t *testing.T) {
 	d.Run(metapb.MethodBeginRecovery, &metapb.BeginRecoveryCommand{NewestTimestamp: d.GetView().Timestamp, SearchedGroupIds: []uint32{1, 2, 3}, Losses: losses}, nil)
 	require.Equal(t, []uint32{1}, d.GetRecovery().LaggingGroupIds, "an empty group cannot show that it has moved keys, so it must stay in the search")
 }
+
+func TestReopenedGroupsRaiseTheSurveyOnlyWithinTheLostHistory(t *testing.T) {
+	d := newUpgradedDriver(t)
+	recoverFromMetaLoss(d, 1)
+	surveyed, recoveryTimestamp := d.GetRecovery().LastSurvey.NewestTimestamp, d.GetRecovery().Timestamp
+	for _, timestamp := range []uint64{surveyed + 5, surveyed + 2, recoveryTimestamp + 1} {
+		d.Run(metapb.MethodAdvanceRecovery, &metapb.AdvanceRecoveryCommand{Timestamp: recoveryTimestamp, NewestTimestamp: timestamp}, nil)
+		require.Equal(t, surveyed+5, d.GetRecovery().LastSurvey.NewestTimestamp)
+	}
+}

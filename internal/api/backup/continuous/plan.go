@@ -134,6 +134,22 @@ func (p *Plan) VisitChanges(ctx context.Context, visit func(storepb.Change)) err
 	return nil
 }
 
+// HasChangesAfter reports whether the log up to file has a change of a row or of the catalog after timestamp, or a gap that may hide one.
+func (a *Archive) HasChangesAfter(ctx context.Context, file *LogFile, timestamp uint64) (hasChanges bool, err error) {
+	for err == nil && file.Interval.Through > timestamp {
+		catalog := &feed.Catalog{}
+		plan := a.newEmptyPlan(timestamp, catalog)
+		plan.addLog(file, commitclock.Sample{Timestamp: file.Interval.Through})
+		hasChanges = plan.Catalog != catalog || file.Interval.After > timestamp && file.Progress.ChainStart == file.Progress.LogNumber
+		err = plan.VisitChanges(ctx, func(storepb.Change) { hasChanges = true })
+		if err != nil || hasChanges || file.Interval.After <= timestamp {
+			break
+		}
+		file, err = a.ReadLog(ctx, file.Progress.LogNumber-1)
+	}
+	return hasChanges, err
+}
+
 func (p *Plan) readBlock(ctx context.Context, index int) (records []byte, err error) {
 	file := &LogFile{Block: &Block{}}
 	switch block := p.blocks[index]; {

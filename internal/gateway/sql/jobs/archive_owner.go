@@ -48,12 +48,15 @@ func (m *Manager) recordSuccession(ctx context.Context, archive *continuous.Arch
 	return err
 }
 
+// waitForLogFiles lets a live writer reveal itself.
+func waitForLogFiles(ctx context.Context) error { return wait.Sleep(ctx, 3*logInterval) }
+
 // takeArchive makes the cluster the owner of archive, and returns the number of the first log file of streamID.
 // A silent owner may only have paused, so no cluster but its successor can replace it.
 func (m *Manager) takeArchive(ctx context.Context, archive *continuous.Archive, streamID uint64) (uint64, error) {
 	earlierNumber, err := archive.FindLastLogNumber(ctx)
 	if err == nil && earlierNumber > 0 {
-		err = wait.Sleep(ctx, 3*logInterval)
+		err = waitForLogFiles(ctx)
 	}
 	if err != nil {
 		return 0, err
@@ -76,6 +79,32 @@ func (m *Manager) takeArchive(ctx context.Context, archive *continuous.Archive, 
 		return 0, archive.NewOwnerError()
 	}
 	return lastNumber + 1, archive.TakeOwnership(ctx, owner, m.getClusterID(), streamID)
+}
+
+// endsBeforeRecovery reports whether this cluster wrote the log up to lastNumber before meta lost entries. A recovered copy of a cluster
+// has the IDs of the original, so the log must also have no change that the stores had not seen, and no file since their survey.
+func (a *archiver) endsBeforeRecovery(ctx context.Context, streamID, lastNumber uint64) (bool, error) {
+	survey, err := a.changes.FetchLastSurvey(ctx)
+	if survey == nil || err != nil {
+		return false, err
+	}
+	last, err := a.archive.ReadLog(ctx, lastNumber)
+	if err != nil || last.Progress.StreamId != streamID || last.Interval.EndTime >= survey.Time {
+		return false, err
+	}
+	if hasChanges, err := a.archive.HasChangesAfter(ctx, last, survey.NewestTimestamp); hasChanges || err != nil {
+		return false, err
+	}
+	if err := waitForLogFiles(ctx); err != nil {
+		return false, err
+	}
+	// Lost entries may have stopped the backup, and a successor becomes the owner before its first file.
+	owner, ownerError := a.archive.ReadOwner(ctx)
+	currentNumber, err := a.archive.FindLastLogNumber(ctx)
+	if err := cmp.Or(err, ownerError); err != nil {
+		return false, err
+	}
+	return currentNumber == lastNumber && !owner.IsReleased && (owner.ClusterId == 0 || owner.StreamId == streamID), nil
 }
 
 // releaseArchive ignores errors, since a backup to an unreachable location must end too. The error of another cluster then names the remedy.

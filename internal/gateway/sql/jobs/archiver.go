@@ -123,12 +123,21 @@ func (a *archiver) newTakeoverError() error {
 	return sqlerror.New(pgerrcode.ObjectInUse, "another cluster has taken over the location: run 'ordex backup stop'")
 }
 
-// resume continues after the log file with ownNumber. An earlier owner of the slot may have written one more.
+// resume continues after the log file with ownNumber. An earlier owner of the slot may have written one more,
+// or any number whose progress meta has lost. The recovery has invalidated the slot, so a new chain follows those.
 func (a *archiver) resume(ctx context.Context, definition *continuous.Definition, ownNumber uint64) (err error) {
 	if a.archive, err = continuous.Open(ctx, a.location); err != nil {
 		return err
 	}
-	if lastNumber, err := a.archive.FindLastLogNumber(ctx); err != nil || lastNumber > ownNumber+1 {
+	lastNumber, err := a.archive.FindLastLogNumber(ctx)
+	if err == nil && lastNumber > ownNumber {
+		if isProgressLost, err := a.endsBeforeRecovery(ctx, definition.StreamId, lastNumber); isProgressLost {
+			ownNumber = lastNumber
+		} else if err != nil && !continuous.IsDamage(err) {
+			return err
+		}
+	}
+	if err != nil || lastNumber > ownNumber+1 {
 		return cmp.Or(err, a.newTakeoverError())
 	}
 	if next, _ := a.archive.ReadLog(ctx, ownNumber+1); next != nil && next.Progress.StreamId != definition.StreamId {
