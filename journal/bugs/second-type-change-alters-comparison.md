@@ -10,7 +10,7 @@
   Removing every written cast to `varchar` from an index: 30 indexes lost a match that PostgreSQL has. Casting the value of a `CASE` to `double precision` instead of its literals: chains that only pass through a float then differed.
 - **Rejected:** PostgreSQL's type of a quoted constant between `real` and `numeric`. `CHECK (value = '2.1')` would refuse its own rows, as [a list would](type-change-reinterprets-lists-and-calls.md).
 - **Measured:** 7,056 combinations of a condition and up to three changes between text types, beside PostgreSQL 18: 176 accepted other rows before, and now none. Of 11,520 with up to two changes of a number, 280 did, and now 124.
-  Each of those has constants after `IN` or in quotes, and a change between `real` and `numeric` or, for `IN`, from `double precision`: the exceptions of docs/sql.md.
+  Each of those has constants after `IN` or in quotes, and a change between `real` and `numeric` or, for `IN`, from `double precision`. The lists are an exception of docs/sql.md, and the quoted constants [an open bug](quoted-constant-follows-change-of-real.md).
 - **Test:** `converted_literals.sql`, `TestQueryWithoutCastMatchesIndexAfterChangeToPaddedTextOrInteger`, `TestProverComparesThroughWideningCasts`, and a case of `TestEscrow`.
 - **Cost:** The definition shows the cast, as in PostgreSQL. Also as there, a query must then write it to match an index in a few forms: `NULLIF` or the result of a `CASE` after a change to `char(n)`, a list or a quoted constant after a change from a float to an exact number, and a comparison after changes from `numeric` to an integer to a float.
   `CASE value WHEN '2'` no longer follows changes from a float to an integer to a text, which PostgreSQL refuses too.
