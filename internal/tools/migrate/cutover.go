@@ -71,6 +71,13 @@ func Cutover(ctx context.Context, options Options, quietPeriod time.Duration, fa
 	mayHaveFence := false
 	var useError, recoveryError error
 	err := options.runAttempts(ctx, maxAttemptCount, func(s *session) error {
+		if err := s.loadState(ctx, ""); err != nil {
+			return err
+		}
+		// Another cutover would replace the subscription and its slot, even after this one has committed.
+		if err := s.waitForLock(ctx, cutoverLock, "another 'ordex migrate cutover' to end"); err != nil {
+			return err
+		}
 		if err := cmp.Or(s.loadMigration(ctx, ""), s.disableEventTriggers(ctx)); err != nil {
 			return err
 		}

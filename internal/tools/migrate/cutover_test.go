@@ -145,6 +145,25 @@ func TestFailbackSucceedsDespiteLogOfSchemaChanges(t *testing.T) {
 	}
 }
 
+func TestCutoverWaitsForAnotherCutover(t *testing.T) {
+	f := newFixture(t, smallSchema)
+	f.startFollowing()
+	// The first cutover compares the rows of this table, and must keep its lock meanwhile.
+	f.source.MustRun("ALTER TABLE orders ALTER status SET STATISTICS 10")
+	f.source.MustRun("VACUUM FULL orders")
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	var secondError error
+	firstOptions := withHook(f.options, "Ordex has all writes", func() {
+		secondError = Cutover(ctx, withHook(f.options, "Waiting for another 'ordex migrate cutover'", cancel), 0, f.options.TargetDSNs[0])
+	})
+	require.NoError(t, Cutover(f.ctx, firstOptions, 0, f.options.TargetDSNs[0]))
+	require.ErrorIs(t, secondError, context.Canceled)
+	f.target.MustRun("DELETE FROM orders")
+	require.NoError(t, Failback(f.ctx, f.options, 0))
+	f.source.Expect("SELECT count(*) FROM orders", "0")
+}
+
 func TestFailedCutoverLeavesSourceWritable(t *testing.T) {
 	f := newFixture(t, smallSchema)
 	f.startFollowing()

@@ -26,18 +26,33 @@ const (
 const (
 	startLock = iota
 	verifyLock
+	cutoverLock
 )
 
 // startLockTimeout is how long the connection of a killed Start may outlive it, and a new Start may take to connect.
 const startLockTimeout = 30 * time.Second
 
+// lockHolderQuery takes the name of the migration, and the second key of a lock.
+const lockHolderQuery = "SELECT FROM pg_locks WHERE locktype = 'advisory' AND classid = hashtext($1)::oid AND objid = $2::int::oid AND objsubid = 2 AND granted"
+
+// tryLock does not acquire a lock again that an earlier attempt has left, so one unlock releases it.
 func (s *session) tryLock(ctx context.Context, lock int) (bool, error) {
-	return queryValue[bool](ctx, s.source, "SELECT pg_try_advisory_lock(hashtext($1), $2)", s.state.name, lock)
+	return queryValue[bool](ctx, s.source,
+		"SELECT CASE WHEN EXISTS ("+lockHolderQuery+" AND pid = pg_backend_pid()) THEN true ELSE pg_try_advisory_lock(hashtext($1), $2) END", s.state.name, lock)
 }
 
 func (s *session) isLocked(ctx context.Context, lock int) (bool, error) {
-	return queryValue[bool](ctx, s.source, `SELECT EXISTS (SELECT FROM pg_locks
-		WHERE locktype = 'advisory' AND classid = hashtext($1)::oid AND objid = $2::int::oid AND objsubid = 2 AND granted)`, s.state.name, lock)
+	return queryValue[bool](ctx, s.source, "SELECT EXISTS ("+lockHolderQuery+")", s.state.name, lock)
+}
+
+// waitForLock acquires lock, and reports reason while another command holds it.
+func (s *session) waitForLock(ctx context.Context, lock int, reason string) error {
+	return s.waitUntil(ctx, func() (string, error) {
+		if isAcquired, err := s.tryLock(ctx, lock); isAcquired || err != nil {
+			return "", err
+		}
+		return reason, nil
+	})
 }
 
 // acquireStartLock excludes another Start or Cancel.

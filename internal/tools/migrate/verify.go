@@ -97,13 +97,7 @@ func (s *session) findDifference(ctx context.Context, tables []*table) (string, 
 // openSnapshots opens one of all tables in the source, or of only lockedTable if that is not nil.
 func (s *session) openSnapshots(ctx context.Context, c *comparer, tables []*table, lockedTable *table) error {
 	// The lock keeps Start paused, and excludes another Verify.
-	err := s.waitUntil(ctx, func() (string, error) {
-		if isAcquired, err := s.tryLock(ctx, verifyLock); isAcquired || err != nil {
-			return "", err
-		}
-		return "another 'ordex migrate verify' to open its snapshots", nil
-	})
-	if err != nil {
+	if err := s.waitForLock(ctx, verifyLock, "another 'ordex migrate verify' to open its snapshots"); err != nil {
 		return err
 	}
 	isRunning, err := s.isLocked(ctx, startLock)
@@ -124,7 +118,7 @@ func (s *session) openSnapshots(ctx context.Context, c *comparer, tables []*tabl
 		c.target, err = s.openSnapshot(ctx, s.targetDSN, targetSettings, "TABLE ordex_migration.state", nil)
 	}
 	// This fails if the lock was lost.
-	return cmp.Or(err, executeStatement(ctx, s.source, releaseLocks))
+	return cmp.Or(err, executeStatement(ctx, s.source, "SELECT pg_advisory_unlock(hashtext($1), $2)", s.state.name, verifyLock))
 }
 
 // waitForReconnection reports whether Start takes its lock soon. It may have just been launched, or have lost the source in a restart.
