@@ -212,3 +212,16 @@ func TestNotNullOfOnlyAPartitionIsUnsupported(t *testing.T) {
 	findings := slices.DeleteFunc(f.listFindings(), func(finding string) bool { return !strings.HasPrefix(finding, "unsupported") })
 	require.Equal(t, []string{"unsupported: column public.events.author"}, findings)
 }
+
+func TestGrantOnIdentityReachesNoOtherSequence(t *testing.T) {
+	const tables = `CREATE TABLE orders (id int GENERATED ALWAYS AS IDENTITY); CREATE TABLE items (id int GENERATED ALWAYS AS IDENTITY);
+		CREATE TABLE events (id int GENERATED ALWAYS AS IDENTITY);`
+	f := newFixture(t, tables+`CREATE ROLE app; GRANT UPDATE ON SEQUENCE orders_id_seq, events_id_seq TO app;
+		ALTER TABLE orders RENAME TO swapped; ALTER TABLE items RENAME TO orders; ALTER TABLE swapped RENAME TO items`)
+	f.target.MustRun(tables)
+	findings := f.listFindings()
+	assert.Contains(t, findings, "unsupported: privileges of app on sequence public.orders_id_seq")
+	assert.NotContains(t, findings, "unsupported: privileges of app on sequence public.events_id_seq")
+	f.startFollowing()
+	f.target.Expect("SELECT has_sequence_privilege('app', 'orders_id_seq', 'UPDATE'), has_sequence_privilege('app', 'events_id_seq', 'UPDATE')", "f|t")
+}

@@ -46,6 +46,8 @@ type prober struct {
 	findings           []Finding
 	// earlierGrantees has PUBLIC, and the quoted names of the source's roles that the target had before.
 	earlierGrantees []string
+	// conflictingIdentities has the names of the source's identities that are those of other sequences in the target.
+	conflictingIdentities []string
 	// err is the first error that is not a refusal. No statement runs after it.
 	err error
 }
@@ -152,6 +154,9 @@ func (p *prober) createObject(ctx context.Context, o *object) (refusal error) {
 	if o.Table != nil {
 		return p.createTable(ctx, o)
 	}
+	if o.Kind == "privileges of" && slices.ContainsFunc(p.conflictingIdentities, func(name string) bool { return strings.HasSuffix(o.Name, " on sequence "+name) }) {
+		return errors.New("in Ordex, the sequence of that name belongs to another column")
+	}
 	for _, statement := range slices.Compact(slices.Clone(o.Statements)) {
 		err := p.tryStatement(ctx, statement, true)
 		if err == nil {
@@ -164,12 +169,27 @@ func (p *prober) createObject(ctx context.Context, o *object) (refusal error) {
 			sequenceName, p.err = queryTargetSequence(ctx, p.target, o)
 			o.IsExisting = sequenceName != ""
 		}
+		if o.Kind == "identity" && p.hasOtherSequence(ctx, o) {
+			p.conflictingIdentities = append(p.conflictingIdentities, o.Name)
+		}
 		if o.IsExisting {
 			return err
 		}
 		refusal = cmp.Or(refusal, err)
 	}
 	return cmp.Or(refusal, errors.New("it has no equivalent in Ordex"))
+}
+
+// hasOtherSequence reports whether the name of the identity o is that of another sequence than its own in the target.
+func (p *prober) hasOtherSequence(ctx context.Context, o *object) (isOther bool) {
+	var targetName string
+	if p.err == nil {
+		targetName, p.err = queryTargetSequence(ctx, p.target, o)
+	}
+	if p.err == nil {
+		isOther, p.err = queryValue[bool](ctx, p.target, "SELECT coalesce(to_regclass($1::text)::text <> $2::text, false)", o.Name, targetName)
+	}
+	return isOther
 }
 
 // existenceQueries has, by kind, the clauses of a query that finds an object in the target.
