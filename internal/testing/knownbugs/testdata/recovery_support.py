@@ -59,6 +59,11 @@ class RecoveryCluster(Cluster):
         print(f"admin recover --confirm exited with {result.returncode}:\n{result.stdout}{result.stderr[-500:]}")
         return result.returncode
 
+    def try_recovery(self, *flags):
+        """Returns whether `admin recover --confirm` has finished within 20 s."""
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            return self.run_ordex("admin", "recover", "--confirm", *flags, "--meta", ",".join(self.meta_addresses), timeout=20).returncode == 0
+
     def execute(self, sql):
         """Repeats sql until it succeeds, and returns its outcome. sql must be idempotent."""
         deadline = time.time() + 40

@@ -25,14 +25,9 @@ with RecoveryCluster(6, ["--meta-flag=--gc-delay=1s"], os.environ["ORDEX_PREVIOU
     cluster.restart_all([name for name in cluster.processes if name not in removed_stores])
     wait_until(lambda: "would continue" in cluster.run_admin("recover").stdout, 60, "the report of admin recover")
 
-    def confirm_recovery(*flags):
-        """Returns whether the recovery has finished within 20 s."""
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            return cluster.run_ordex("admin", "recover", "--confirm", *flags, "--meta", ",".join(cluster.meta_addresses), timeout=20).returncode == 0
-
-    is_finished = confirm_recovery() or confirm_recovery()
+    is_finished = cluster.try_recovery() or cluster.try_recovery()
     report = cluster.run_admin("recover").stdout
     if not is_finished:
-        wait_until(lambda: confirm_recovery("--abandon-groups"), 40, "the recovery")
+        wait_until(lambda: cluster.try_recovery("--abandon-groups"), 40, "the recovery")
     assert cluster.execute("SELECT count(*) FROM orders") == [(1200,)]
 finish(is_finished, f"after two confirmations: {report}")
