@@ -48,6 +48,9 @@ type prober struct {
 	earlierGrantees []string
 	// conflictingIdentities has the names of the source's identities that are those of other sequences in the target.
 	conflictingIdentities []string
+	// existingSerials has the names of the source's serial sequences that the target had before,
+	// and conflictingSerials those of them that an identity is paired with.
+	existingSerials, conflictingSerials []string
 	// err is the first error that is not a refusal. No statement runs after it.
 	err error
 }
@@ -157,6 +160,10 @@ func (p *prober) createObject(ctx context.Context, o *object) (refusal error) {
 	if o.Kind == "privileges of" && slices.ContainsFunc(p.conflictingIdentities, func(name string) bool { return strings.HasSuffix(o.Name, " on sequence "+name) }) {
 		return errors.New("in Ordex, the sequence of that name belongs to another column")
 	}
+	// The identity would be paired with no sequence, so its column could get used values.
+	if o.Kind == "column of sequence" && slices.Contains(p.conflictingSerials, o.Name) {
+		return errors.New("in Ordex, the sequence of that name belongs to another column, so give it another name in the source")
+	}
 	for _, statement := range slices.Compact(slices.Clone(o.Statements)) {
 		err := p.tryStatement(ctx, statement, true)
 		if err == nil {
@@ -168,6 +175,12 @@ func (p *prober) createObject(ctx context.Context, o *object) (refusal error) {
 			var sequenceName string
 			sequenceName, p.err = queryTargetSequence(ctx, p.target, o)
 			o.IsExisting = sequenceName != ""
+			if slices.Contains(p.existingSerials, sequenceName) {
+				p.conflictingSerials = append(p.conflictingSerials, sequenceName)
+			}
+		}
+		if o.Kind == "sequence" && o.IsExisting && o.Owner.TableName != "" {
+			p.existingSerials = append(p.existingSerials, o.Name)
 		}
 		if o.Kind == "identity" && p.hasOtherSequence(ctx, o) {
 			p.conflictingIdentities = append(p.conflictingIdentities, o.Name)
