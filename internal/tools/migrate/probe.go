@@ -46,8 +46,8 @@ type prober struct {
 	findings           []Finding
 	// earlierGrantees has PUBLIC, and the quoted names of the source's roles that the target had before.
 	earlierGrantees []string
-	// conflictingIdentities has the names of the source's identities that are those of other sequences in the target.
-	conflictingIdentities []string
+	// conflictingSequences has the names of the source's sequences and identities that are those of other sequences in the target.
+	conflictingSequences []string
 	// existingSerials has the names of the source's serial sequences that the target had before,
 	// and conflictingSerials those of them that an identity is paired with.
 	existingSerials, conflictingSerials []string
@@ -157,7 +157,7 @@ func (p *prober) createObject(ctx context.Context, o *object) (refusal error) {
 	if o.Table != nil {
 		return p.createTable(ctx, o)
 	}
-	if o.Kind == "privileges of" && slices.ContainsFunc(p.conflictingIdentities, func(name string) bool { return strings.HasSuffix(o.Name, " on sequence "+name) }) {
+	if o.Kind == "privileges of" && slices.ContainsFunc(p.conflictingSequences, func(name string) bool { return strings.HasSuffix(o.Name, " on sequence "+name) }) {
 		return errors.New("in Ordex, the sequence of that name belongs to another column")
 	}
 	// The identity would be paired with no sequence, so its column could get used values.
@@ -182,8 +182,8 @@ func (p *prober) createObject(ctx context.Context, o *object) (refusal error) {
 		if o.Kind == "sequence" && o.IsExisting && o.Owner.TableName != "" {
 			p.existingSerials = append(p.existingSerials, o.Name)
 		}
-		if o.Kind == "identity" && p.hasOtherSequence(ctx, o) {
-			p.conflictingIdentities = append(p.conflictingIdentities, o.Name)
+		if o.isSequence() && p.hasOtherSequence(ctx, o) {
+			p.conflictingSequences = append(p.conflictingSequences, o.Name)
 		}
 		if o.IsExisting {
 			return err
@@ -193,7 +193,7 @@ func (p *prober) createObject(ctx context.Context, o *object) (refusal error) {
 	return cmp.Or(refusal, errors.New("it has no equivalent in Ordex"))
 }
 
-// hasOtherSequence reports whether the name of the identity o is that of another sequence than its own in the target.
+// hasOtherSequence reports whether the name of o, a sequence or an identity, is that of another sequence than its own in the target.
 func (p *prober) hasOtherSequence(ctx context.Context, o *object) (isOther bool) {
 	var targetName string
 	if p.err == nil {
