@@ -66,3 +66,14 @@ The same command, with 57cc351e, which has the reports of clocks and the fixes o
 | A later export, thousand rows/s | 793; 725; 771 | 659; 663; 670 | 0.86 |
 
 The 4,350 resembles the 4,450 above. So `peak` collapsed on a quiet host in 2 of the 16 runs with fixes, and in none of the 16 of f912c521. Its cause was not traced.
+
+The same command, with 2a7338d9, which checks a store's memory during writes and allocates less for flushes. The host withheld under 2 s of CPU in each run, and `peak` did not collapse.
+
+| Measure | f912c521 | 2a7338d9 | Ratio of the medians |
+| --- | --- | --- | --: |
+| `peak`, goodput, reads/s | 27,600; 27,300; 28,100 | 25,200; 26,200; 27,100 | 0.95 |
+| The same for PostgreSQL in that run | 35,600; 31,400; 32,900 | 32,400; 34,900; 37,500 | 1.06 |
+| Checkouts, 16 clients, per second | 1,740; 1,860; 1,660 | 1,780; 1,850; 1,810 | 1.04 |
+| Checkouts, 128 clients, per second | 6,950; 7,420; 7,120 | 6,630; 6,930; 7,160 | 0.97 |
+| First export after the load, thousand rows/s | 360; 393; 392 | 494; 500; 376 | 1.26 |
+| A later export, thousand rows/s | 802; 751; 848 | 617; 605; 812 | 0.77 |
