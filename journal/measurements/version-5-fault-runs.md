@@ -12,6 +12,7 @@ All ran on one virtual machine with 32 cores, beside other tests. `ordex chaos` 
 | 46b7af5f | 20 of the checker, 70 s each, seeds 4100001 to 4100020 | No violation |
 | 85044f94 | 24 of `ordex chaos`, seeds 4002000 to 4002023, six at a time | No violation |
 | 72087e7f | 100 of `ordex chaos`, seeds 4003000 to 4003099, eight at a time | No violation |
+| During the fixes after 72087e7f | Series of four to six of `ordex chaos` | Seed 4420 failed in its setup, at a load average of about 180: three links broke at once, and a `COPY` got 58000. The cause was not confirmed. That seed then passed on two builds. |
 
 The first three series of `ordex chaos` were started for 100 runs, and stopped early to free the machine.
 
@@ -32,3 +33,7 @@ Of the 330 scripts that independent testers (models) had written for 0.4 and ear
 | --- | --- |
 | `bulk_update_restarts_without_limit` | Its update exceeded 20 s even without concurrent writers, at a load average above 400. It passed on 46b7af5f at a lower load. |
 | `returning_stores_revive_rows_after_meta_recovery` | It expects one `--confirm` to succeed without the disks of three stores, which is now refused. It passed on 46b7af5f with two commands that had `--abandon-groups`. The first finds the lost groups, and the second reports and abandons them. |
+
+On 2a7338d9, 328 passed again, and `returning_stores_revive_rows_after_meta_recovery` again could not run. The other was `replacement_with_exhausted_follower`:
+beside a run of CI, an insert of its setup got 53100 although only one disk was full. A follower that is silent for 5 s would explain that, which was not confirmed.
+It did not recur in 21 runs of that setup under load.
