@@ -5,7 +5,6 @@
   `check` had only notes. After the cutover `orders` got the ID 1, which `archive` has, instead of 101.
 - **Cause:** The identity is paired with the sequence of its column, while the default goes by name. It then uses a sequence that is paired with none, and only advanced to its own column's maximum.
   If both tables were created first, 72087e7f gave 101, since it paired the identity by name.
-- **Open:** No fix was attempted, since main was frozen. Left to try: a finding for a default that uses a sequence whose name is that of another one in Ordex.
-  [The privilege on it is omitted](grant-on-serial-reaches-other-sequence.md) too, so a role's insert gets 42501 until a `GRANT`.
-- **Test:** `default_on_identity_sequence_gives_used_ids.py` in testing/knownbugs, an expected failure.
-- **Cost:** None, since nothing was changed.
+- **Fix:** A default that names such a sequence is `unsupported`, [like a privilege on it](grant-on-serial-reaches-other-sequence.md). So `check` and `start` fail before anything is copied.
+- **Test:** `TestDefaultThatWouldUseAnotherSequenceIsUnsupported`, which fails without the fix.
+- **Cost:** The source's sequence must be renamed first. With `--skip-unsupported` the default is omitted, and a table that was created first keeps its own, which can give used IDs.

@@ -157,7 +157,7 @@ func (p *prober) createObject(ctx context.Context, o *object) (refusal error) {
 	if o.Table != nil {
 		return p.createTable(ctx, o)
 	}
-	if o.Kind == "privileges of" && slices.ContainsFunc(p.conflictingSequences, func(name string) bool { return strings.HasSuffix(o.Name, " on sequence "+name) }) {
+	if slices.ContainsFunc(p.conflictingSequences, o.refersToSequence) {
 		return errors.New("in Ordex, the sequence of that name belongs to another column")
 	}
 	// The identity would be paired with no sequence, so its column could get used values.

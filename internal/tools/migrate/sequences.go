@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
@@ -32,6 +33,12 @@ const targetSequenceQuery = `WITH owner AS (
 	SELECT coalesce((SELECT id::regclass::text FROM ranked WHERE rank IS NOT NULL ORDER BY rank, id LIMIT 1), '')`
 
 func (o *object) isSequence() bool { return o.Kind == "sequence" || o.Kind == "identity" }
+
+// refersToSequence reports whether o is a privilege or a default that names the sequence with name.
+func (o *object) refersToSequence(name string) bool {
+	return o.Kind == "privileges of" && strings.HasSuffix(o.Name, " on sequence "+name) ||
+		o.Kind == "default of" && strings.Contains(o.Statements[0], "nextval('"+strings.ReplaceAll(name, "'", "''")+"'::regclass)")
+}
 
 // queryTargetSequence returns "" if the target has no sequence for o.
 func queryTargetSequence(ctx context.Context, target *pgx.Conn, o *object) (string, error) {
